@@ -157,14 +157,15 @@ std::string on_one_line(const std::string& text) {
 }
 
 Exit history(const Invocation& invocation, Client& client, const Lookup& lookup) {
-  const Beat beat =
-      lookup.trains.empty()
-          ? beat_at(invocation.config(),
-                    std::min<WallTime>(plan(lookup, {}).from, std::chrono::system_clock::now()))
-          : beat_of_train(invocation.config(), TrainId{lookup.trains.front()});
+  const Beat beat = lookup.trains.empty()
+                        ? Beat{}
+                        : beat_of_train(invocation.config(), TrainId{lookup.trains.front()});
   const devices::History found = client.whole_history(plan(lookup, beat));
+  // A run that the clock has numbered may have had another rate.
+  const bool keeps_beat = !lookup.trains.empty() && !invocation.config().detector.gives_train_ids();
+  const auto train_at = train_finder(invocation.config());
   const auto print = [&](WallTime time, json fields, const std::string& text) {
-    const auto train = raw(beat.train_at(time));
+    const auto train = raw(keeps_beat ? beat.train_at(time) : train_at(time));
     fields.update({{"device", lookup.device}, {"time", to_seconds(time)}, {"train_id", train}});
     fmt::print("{}\n", invocation.json ? json_text(fields)
                                        : fmt::format("{}  {}  {}", local_time(time), train, text));

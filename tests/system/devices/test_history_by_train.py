@@ -31,3 +31,19 @@ def test_history_by_train_outlasts_a_jump_of_train_ids(rig):
     wait_for("a run with the new IDs", has_jumped)
     rows = cli("history", "X", "speed", "--trains", train - 1, train - 1).lines()
     assert [row["value"] for row in rows] == [6]
+
+
+def test_a_change_keeps_its_train_id_in_the_history_after_a_jump(rig):
+    detector = Scenes(rig, level(3000), toml=MOTOR)
+    cli = detector.hall.cli
+    cli("run", "start").ok()
+    wait_for("a train", lambda: cli("run", "show", 1).one()["complete"])
+    cli("set", "X", "speed", 6).ok()
+    detector.show(level(3000))
+    cli("run", "stop").ok()
+    run = cli("run", "wait", 1).one()
+    detector.id_offset = 100_000
+    detector.show(level(3000))
+    wait_for("a run with the new IDs", lambda: detector.record(trains=1)["first_train"] > 100_000)
+    train = cli("history", "X", "speed").lines()[-1]["train_id"]
+    assert run["first_train"] <= train <= run["last_train"]

@@ -1,6 +1,7 @@
 #include "client/runs/timing.h"
 
 #include <functional>
+#include <map>
 #include <ranges>
 #include <span>
 
@@ -66,17 +67,55 @@ Beat exact_beat(const Config& config, const Run& run) {
   return beat.anchors.empty() ? run.settings.beat : beat;
 }
 
+const Run* run_at(const Knowledge& known, WallTime time) {
+  return newest_run_where(known.catalog, [time](const Run& it) {
+    const Beat& beat = it.settings.beat;
+    return !beat.anchors.empty() && beat.trigger_of(it.first) <= time &&
+           time < beat.trigger_of(it.undecided);
+  });
+}
+
+// The IDs may have jumped at any time outside the runs.
+Beat nearest_beat(const Config& config, const Knowledge& known, WallTime time) {
+  const Run* nearest = nullptr;
+  Duration least = known.newest ? abs(known.newest->time - time) : Duration::max();
+  for (const Run& run : known.catalog.runs() | std::views::values) {
+    const Beat& beat = run.settings.beat;
+    if (is_track(run.id) || beat.anchors.empty()) continue;
+    const Duration away =
+        std::min(abs(beat.trigger_of(run.first) - time), abs(beat.trigger_of(run.undecided) - time));
+    if (away >= least) continue;
+    least = away;
+    nearest = &run;
+  }
+  return nearest != nullptr ? nearest->settings.beat : detectors_beat(config, known);
+}
+
 }  // namespace
 
 Beat beat_at(const Config& config, WallTime time) {
   if (!config.detector.gives_train_ids()) return config.detector.beat;
   const Knowledge known = ask_control_nodes(config, kPatience);
-  const Run* run = newest_run_where(known.catalog, [time](const Run& it) {
-    const Beat& beat = it.settings.beat;
-    return !beat.anchors.empty() && beat.trigger_of(it.first) <= time &&
-           time < beat.trigger_of(it.undecided);
-  });
-  return run != nullptr ? exact_beat(config, *run) : detectors_beat(config, known);
+  const Run* run = run_at(known, time);
+  return run != nullptr ? exact_beat(config, *run) : nearest_beat(config, known, time);
+}
+
+std::function<TrainId(WallTime)> train_finder(const Config& config) {
+  if (!config.detector.gives_train_ids()) {
+    return [beat = config.detector.beat](WallTime time) { return beat.train_at(time); };
+  }
+  return [config, known = ask_control_nodes(config, kPatience),
+          exact = std::map<RunId, Beat>{}](WallTime time) mutable {
+    const Run* run = run_at(known, time);
+    if (run == nullptr) return nearest_beat(config, known, time).train_at(time);
+    const auto [found, is_new] = exact.try_emplace(run->id);
+    try {
+      if (is_new) found->second = exact_beat(config, *run);
+    } catch (const ClientError&) {
+      found->second = run->settings.beat;  // Devices work without the storage nodes.
+    }
+    return found->second.train_at(time);
+  };
 }
 
 Beat beat_of_train(const Config& config, TrainId train) {
