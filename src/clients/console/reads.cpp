@@ -5,6 +5,7 @@
 #include <charconv>
 #include <deque>
 #include <limits>
+#include <deque>
 #include <set>
 
 #include "catalog/damage.h"
@@ -144,6 +145,10 @@ Json values(const Call& call) {
   Json found = Json::object();
   for (const auto& [name, reading] : readings[device]) {
     found[name] = {{"value", devices::as_json(reading.value)}, {"time", to_seconds(reading.time)}};
+    // A browser would round it.
+    if (const auto* whole = std::get_if<std::int64_t>(&reading.value)) {
+      found[name]["digits"] = std::to_string(*whole);
+    }
   }
   return found;
 }
@@ -194,6 +199,7 @@ Json progress(const Call& call) {
 
 // A server that starts publishes all of a device's values at one moment, with the state INIT.
 // Nothing says when it had ended, so the gap is taken to begin at the property's last change.
+// The time in which its driver did not work is a gap too.
 Json trend(const Call& call) {
   const Duration span =
       1s * std::max<std::int64_t>(1, whole_number(call, "seconds", kLongestTrendS));
@@ -204,18 +210,31 @@ Json trend(const Call& call) {
         [&](const devices::History& part) { std::ranges::for_each(part.readings, take); });
   };
   std::set<WallTime> starts;
+  std::deque<devices::Reading> states;
   each_reading("state", [&](const devices::Reading& reading) {
     if (reading.value == devices::Value(std::string("INIT"))) starts.insert(reading.time);
+    states.push_back(reading);
   });
   Trend trend(to - span, span);
+  bool works = true;
   std::optional<WallTime> before;
+  double value = NAN;
+  const auto follow_states = [&](WallTime until) {
+    for (; !states.empty() && states.front().time <= until; states.pop_front()) {
+      const bool worked = std::exchange(works, devices::is_working(states.front().value));
+      if (works != worked && before) trend.add(states.front().time, works ? value : NAN);
+    }
+  };
   each_reading(call.arguments.at("property"), [&](const devices::Reading& reading) {
-    if (before && starts.contains(reading.time)) trend.add(*before, NAN);
+    follow_states(reading.time - 1ns);
+    if (before && starts.contains(reading.time) && works) trend.add(*before, NAN);
+    follow_states(reading.time);
     before = reading.time;
     const auto* flag = std::get_if<bool>(&reading.value);
-    trend.add(reading.time,
-              flag != nullptr ? *flag : devices::as_number(reading.value).value_or(NAN));
+    value = flag != nullptr ? *flag : devices::as_number(reading.value).value_or(NAN);
+    if (works) trend.add(reading.time, value);
   });
+  follow_states(WallTime::max());
   return trend.json();
 }
 

@@ -20,6 +20,11 @@ export function show(value) {
 
 export const canTrend = ({ type }) => ["number", "integer", "boolean"].includes(type);
 
+const SERVERS_OWN = ["state", "status", "alarm", "lockedBy"];
+
+// Otherwise no driver is looking at the hardware.
+export const works = (readings) => !["INIT", "ERROR", "UNKNOWN"].includes(readings?.state?.value);
+
 export function useDevice(device) {
   const { data: readings, error } = useRead("device/values", { device }, { every: 0.4 });
   // A server that restarts sets the state anew, and may have other units.
@@ -44,10 +49,12 @@ export function DevicePanel({ id, device, schema, readings, error, note, trended
 
   const row = (property) => {
     const { name, help, unit, access, type } = property;
-    const value = readings?.[name]?.value;
+    const last = readings?.[name]?.digits ?? readings?.[name]?.value;
+    const isOld = !works(readings) && access !== "setting" && !SERVERS_OWN.includes(name) && last != null;
+    const value = isOld ? null : readings?.[name]?.value;
     return html`<tr key=${name} data-property=${name} title=${help} class=${name === trended ? "chosen" : ""}>
       <td>${onTrend && canTrend(property) ? html`<button class="link" onClick=${() => onTrend(name)}>${name}</button>` : name}</td>
-      <td class=${typeof value === "number" ? "" : "wide"}><span class="value" title=${typeof value === "number" ? value : null}>${readings && show(value)}</span> <span class="muted">${unit}</span></td>
+      <td class=${typeof value === "number" ? "" : "wide"}><span class="value" title=${typeof value === "number" ? last : null}>${readings && show(isOld ? null : last)}</span> <span class="muted">${isOld && `last ${show(last)} `}${unit}</span></td>
       <td>${
         access !== "read_only" &&
         html`<${ForOperators}><form class="controls setter" onSubmit=${(event) => set(name, typed(event))}>

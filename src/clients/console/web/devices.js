@@ -1,7 +1,7 @@
 import { bound, change, here, setting } from "./address.js";
 import { conditionOf, deviceLink, deviceTone } from "./alarms.js";
 import { OutcomesOfOthers } from "./commands.js";
-import { Camera, CommandLog, DevicePanel, canTrend, show, useDevice } from "./device.js";
+import { Camera, CommandLog, DevicePanel, canTrend, show, useDevice, works } from "./device.js";
 import { useRead } from "./reads.js";
 import { Trend } from "./trend.js";
 import { Panel, Table, count, html } from "./ui.js";
@@ -28,7 +28,7 @@ function Chosen({ device }) {
     <${DevicePanel} id="device" ...${found} trended=${trended} onTrend=${(trend) => change({ trend })}
       note=${html`${found.schema?.help} <${Pin} device=${device} />`} />
     <${Camera} device=${device} />
-    ${trended && html`<${Trend} key=${trended} device=${device} property=${trended} reading=${reading} />`}
+    ${trended && html`<${Trend} key=${trended} device=${device} property=${trended} reading=${reading} works=${works(found.readings)} since=${found.readings?.state?.time} />`}
     <${CommandLog} device=${device} />
   </div>`;
 }

@@ -8,8 +8,9 @@ const SPANS = { "1 min": 60, "10 min": 600, "1 h": 3600, "12 h": 43200, "7 d": 6
 const MOST_SEEN = 2000;
 
 // The stored history, and after it the values that this page has seen since it was read. `reading`
-// is the present one, or null while the device is out of reach.
-export function Trend({ device, property, reading }) {
+// is the present one, or null while the device is out of reach. Its state has held from `since`.
+export function Trend({ device, property, reading: published, works, since }) {
+  const reading = published && { time: Math.max(published.time, since), value: works ? published.value : null };
   const seconds = SPANS[setting("span")] ?? 60;
   const every = Math.max(10, seconds / 60);
   const { data: history, error } = useRead("device/trend", { device, property, seconds }, { every, patience: 300 });
@@ -19,7 +20,7 @@ export function Trend({ device, property, reading }) {
   const storedUntil = history?.times.at(-1) ?? 0;
   const last = seen.current.at(-1);
   const answered = useRef({});
-  if (reading && reading !== answered.current.reading) answered.current = { reading, time: Math.max(now, reading.time) };
+  if (reading && published !== answered.current.published) answered.current = { published, time: Math.max(now, reading.time) };
   if (reading && last?.gap) seen.current.push({ ...reading, time: Math.max(now, reading.time) });
   else if (reading && reading.time > (last?.time ?? 0)) seen.current.push(reading);
   else if (!reading && answered.current.time && !last?.gap) seen.current.push({ time: answered.current.time, gap: true });

@@ -1,16 +1,18 @@
-"""Open bugs of the console's devices page. See docs/known-issues.md."""
+"""The devices page shows no value that the hardware is not known to have."""
 
 import device_halls
 from device_halls import await_value, trainline
-from devices.test_known_servers import TINY
 from playwright.sync_api import expect
-from recording.test_known_requests import known
 
+from console.test_console_api import ask
 from console.test_console_page import page  # noqa: F401
 from console.test_console_truth import LAB
 from trainline_check.rig import viewers
+from trainline_check.rig.waiting import wait_for
 
 # ruff: noqa: F811 (the fixture)
+
+TINY = {"modules": 1, "frames": 4, "builders": 1, "storage": 2}
 
 
 class Lab(trainline.Driver):
@@ -26,7 +28,6 @@ def shown(page, name):
     return page.locator(f"[data-property={name}] .value")
 
 
-@known("the page shows the last published value, whatever the driver's state")
 def test_the_reading_of_a_driver_that_has_failed_does_not_look_live(rig, page):
     hall, devices = device_halls.start(rig, LAB, **TINY)
     with trainline.Server(hall.cli.config, "lab", Lab):
@@ -35,9 +36,18 @@ def test_the_reading_of_a_driver_that_has_failed_does_not_look_live(rig, page):
         page.goto(viewers.console_url(hall) + "#devices/LAB")
         expect(shown(page, "state")).to_have_text("ERROR")
         assert shown(page, "pressure").inner_text() == "unknown"
+        expect(page.locator("[data-property=pressure]")).to_contain_text("last 2.5")
+
+        def trend():
+            url = viewers.console_url(hall) + "api/device/trend?device=LAB&property=pressure"
+            return ask(url + "&seconds=600")[1]["values"]
+
+        wait_for("a gap in the trend", lambda: trend()[-2:] == [2.5, None])
+        page.click("[data-command=reset] button")
+        expect(shown(page, "pressure")).to_have_text("2.5")
+        wait_for("its end", lambda: trend()[-1] == 2.5)
 
 
-@known("the page reads every number as a double")
 def test_a_large_integer_is_shown_exactly(rig, page):
     hall, _ = device_halls.start(rig, LAB, **TINY)
     with trainline.Server(hall.cli.config, "lab", Lab):
