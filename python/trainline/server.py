@@ -4,6 +4,7 @@ import atexit
 import logging
 import signal
 import threading
+import time
 import tomllib
 from os import PathLike
 from pathlib import Path
@@ -15,6 +16,7 @@ from .driver import Driver
 from .errors import Failed, Invalid
 
 _LOOK_EVERY_S = 0.05
+_ECHOES_WITHIN_S = 3  # A signal may come both from its sender and from a wrapper.
 
 log = logging.getLogger(__name__)
 
@@ -95,12 +97,30 @@ def serve(
     *classes: type[Driver],
     folder: str | PathLike[str] | None = None,
 ) -> None:
-    """Runs a `Server` until Ctrl-C or SIGTERM. Only the main thread may call it."""
-    before = signal.signal(signal.SIGTERM, signal.default_int_handler)
+    """Runs a `Server` until Ctrl-C or SIGTERM. Only the main thread may call it.
+
+    If the drivers take over 3 s to close, another such signal ends the process at once.
+    """
+    first_at: float | None = None
+
+    def on_signal(number: int, _frame: object) -> None:
+        nonlocal first_at
+        if first_at is None:
+            first_at = time.monotonic()
+            raise KeyboardInterrupt
+        if time.monotonic() - first_at > _ECHOES_WITHIN_S:
+            signal.signal(number, signal.SIG_DFL)
+            signal.raise_signal(number)
+
+    numbers = [signal.SIGTERM]
+    if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
+        numbers.append(signal.SIGINT)
+    before = {number: signal.signal(number, on_signal) for number in numbers}
     try:
         with Server(config, name, *classes, folder=folder) as server:
             server.wait()
     except KeyboardInterrupt:
         pass
     finally:
-        signal.signal(signal.SIGTERM, before)
+        for number, handler in before.items():
+            signal.signal(number, handler)

@@ -8,9 +8,11 @@ import math
 import os
 import queue
 import shutil
+import signal
 import subprocess
 import sys
 import threading
+import time
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -279,3 +281,30 @@ def test_a_bad_class_or_table_is_refused_with_its_cause(rig, server, keys, membe
     config = rig.configure(device_halls.spec(rig, table("A", "Bad", keys))).cli.config
     with pytest.raises(trainline.Invalid, match=cause):
         trainline.Server(config, server, type("Bad", (trainline.Driver,), members))
+
+
+HANGS_IN_CLOSE = """
+import sys, time, trainline
+
+class Gauge(trainline.Driver):
+    def close(self):
+        print("closing", flush=True)
+        time.sleep(600)
+
+trainline.serve(sys.argv[1], "lab", Gauge)
+"""
+
+
+def test_a_second_signal_ends_a_program_whose_driver_hangs_in_close(rig):
+    hall, devices = device_halls.start(rig, table("G", "Gauge"), modules=1)
+    devices.timeout = 60
+    with device_halls.python(HANGS_IN_CLOSE, hall.cli.config) as program:
+        try:
+            await_value(devices["G"], "state", "ON")
+            program.terminate()
+            assert "closing\n" in program.stdout
+            time.sleep(3.5)
+            program.terminate()
+            assert program.wait(20) == -signal.SIGTERM
+        finally:
+            program.kill()
