@@ -34,6 +34,7 @@ class Server::Parts {
         const Classes& classes)
       : folder_lock_(folder),
         folder_owner_(folder, name),
+        was_damaged_(SettingsStore::set_aside_if_damaged(folder / "settings.sqlite")),
         settings_(folder / "settings.sqlite"),
         stop_mark_(config, name, settings_, stored_[StopMark::kOwner], holder_.boot, born_),
         settings_copy_(config, name, settings_),
@@ -41,6 +42,7 @@ class Server::Parts {
         applied_log_(folder / "applied.jsonl"),
         devices_fingerprint_(devices_fingerprint(config)),
         inventory_(services_, name, classes) {
+    if (was_damaged_) settings_copy_.note_loss(stored_);
     Inventory::Added added = inventory_.add(inventory_.plan(config), {});
     history_writer_.emplace(folder / "history.sqlite", std::move(added.slots),
                             config.hall.device_history_bytes, settings_,
@@ -99,6 +101,7 @@ class Server::Parts {
   // After the lock: clients rely on the folder's last incarnation having ended before this one
   // began.
   const Instant born_ = boot_clock();
+  const bool was_damaged_;
   SettingsStore settings_;
   // What earlier lives stored, until the devices have taken it.
   std::map<std::string, SettingsStore::Values> stored_ = settings_.load();
@@ -230,7 +233,7 @@ bool Server::Parts::restore_settings(const std::vector<HostedDevice*>& devices) 
   try {
     stop_mark_.reconcile();
     settings_copy_.store(StopMark::kOwner, {{kLastHost, holder_.host}});
-    settings_copy_.reconcile(stored_, takes_over_);
+    settings_copy_.reconcile(stored_, takes_over_, syncer_);
     handover_.receive(groups, stored_, takes_over_);
     if (takes_over_) claim_keeper_->finish_takeover();
   } catch (const std::runtime_error& error) {
@@ -385,6 +388,10 @@ void Server::Parts::describe(nlohmann::json& status) {
   if (const std::string failure = syncer_.failure(); !failure.empty()) {
     warnings.push_back(
         "settings may not survive a power cut until it is restarted on a sound disk: " + failure);
+  }
+  if (was_damaged_) {
+    warnings.push_back(
+        "its settings are from the control nodes' copy; its own are in settings.sqlite.damaged");
   }
   if (write_thread_.lag() > kStalledAfter) {
     warnings.push_back("its disk has stalled, so settings and locks are applied but not confirmed");

@@ -114,12 +114,32 @@ def test_what_has_only_just_finished_outlives_the_disk(rig, change):
     assert holds()
 
 
-def test_the_end_of_a_move_outlives_a_power_cut(rig):
+def volatile_disk(rig):
     need_privileges()
     if not Path("/dev/loop-control").exists():
         pytest.skip("needs loop devices")
     disk = VolatileDisk(rig.folder / "hall/data" / SERVER, rig.folder / SERVER, 1 << 30)
     rig.stack.callback(disk.close)
+    return disk
+
+
+def test_a_power_cut_just_after_a_start_leaves_no_doubt(rig):
+    disk = volatile_disk(rig)
+    hall, devices = start_with_valve(rig)
+    devices["MOTOR"].speed = 8
+    for _ in range(3):
+        faults.kill(hall, SERVER)
+        hall.revive(SERVER)
+        disk.cut_power()
+        faults.kill(hall, SERVER)
+        disk.restore_power()
+        hall.revive(SERVER)
+        motor = trainline.connect(hall.cli.config, timeout=60)["MOTOR"]
+        assert (motor.speed, motor.status) == (8, "")
+
+
+def test_the_end_of_a_move_outlives_a_power_cut(rig):
+    disk = volatile_disk(rig)
     hall, devices = start_with_valve(rig)
     holds = change_promptly(devices, "a position")
     disk.cut_power()

@@ -188,3 +188,22 @@ def test_a_restore_starts_a_device_that_waits_for_several_settings(rig):
         faults.kill(lab.hall, "control-1", "control-2")
         with pytest.warns(UserWarning, match="on one disk only"):
             supply.volts = 30
+
+
+@pytest.mark.parametrize("copy", ["whole", "maybe old", "lost"])
+def test_a_damaged_settings_file_is_set_aside_and_the_copy_takes_its_place(rig, copy):
+    lab = Lab(rig)
+    with lab.life(crashes=copy == "maybe old") as supply:
+        lab.set_with_copy("volts", 500)
+    if copy == "lost":
+        faults.kill(lab.hall, *(controls := lab.hall.spec.nodes("control")))
+        for node in controls:
+            lab.hall.wipe(node)
+        lab.hall.revive(*controls)
+    file = lab.hall.folder / "data/lab/settings.sqlite"
+    file.with_name("settings.sqlite-wal").unlink(missing_ok=True)
+    file.write_bytes(b"damaged" * 1000)
+    with lab.life() as supply:
+        assert (supply.state, supply.given) == (("ON", 500) if copy == "whole" else ("ERROR", None))
+        assert supply.volts == (100 if copy == "lost" else 500)
+    assert file.with_name("settings.sqlite.damaged").read_bytes() == b"damaged" * 1000

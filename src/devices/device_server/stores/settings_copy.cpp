@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <future>
 #include <optional>
 #include <set>
 #include <utility>
@@ -19,6 +20,7 @@ namespace {
 constexpr const char* kOwner = "*";
 constexpr const char* kRound = "copy round";
 constexpr const char* kChange = "last change";
+constexpr const char* kLoss = "values lost";
 // Copies that hold only a number, in place of their round.
 constexpr const char* kLateChange = "* late change";
 constexpr const char* kWholeLife = "* whole life";
@@ -26,6 +28,7 @@ constexpr std::int64_t kRoundsPerLife = std::int64_t{1} << 36;
 
 constexpr std::size_t kMostPerCall = 100;
 constexpr std::size_t kFullCallBytes = 100'000;  // One value of 64 KiB may come on top.
+constexpr Duration kPatienceForTheDisk = 2s;
 constexpr Duration kTryAgainAfter = 100ms;
 constexpr Duration kPatience = 2500ms;  // Enough for the control nodes to choose a new leader.
 
@@ -126,7 +129,7 @@ std::map<std::string, SettingsStore::Values> SettingsCopy::read_values(Registry&
   return devices;
 }
 
-void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& stored, bool disk_wins) {
+void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& stored, bool disk_wins, Syncer& syncer) {
   if (disk_wins) registry_.remove_copies(server_);
   Copies copies = read_all(registry_, server_);
   const auto take_number = [&](const char* name) {
@@ -137,10 +140,10 @@ void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& store
   Watermark copied{take_number(Registry::kLife), take_number(kLateChange)};
   const bool is_whole = take_number(kWholeLife) == copied.round;
   for (const auto& [name, copy] : copies) copied.round = std::max(copied.round, copy.round);
-  if (!maybe_outdated_) maybe_outdated_ = may_be_outdated(disk, copied, is_whole);
+  const bool has_no_copy = copied.round == 0 && stored[kOwner][kLoss] == Value{true};
+  if (!maybe_outdated_) maybe_outdated_ = has_no_copy || may_be_outdated(disk, copied, is_whole);
   std::int64_t round = std::max(disk.round, copied.round);
   round += kRoundsPerLife - round % kRoundsPerLife;
-  registry_.put_copies(server_, {{Registry::kLife, to_archive(Copy{round})}});
   std::map<std::string, SettingsStore::Values> missed;
   for (const auto& [name, copy] : copies) {
     if (copy.round <= disk.round) continue;
@@ -151,7 +154,12 @@ void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& store
     values[KeptValues::kMaybeOutdated] = missed[device][KeptValues::kMaybeOutdated] = true;
   }
   for (const auto& [device, values] : missed) store(device, values);
-  store(kOwner, {{kRound, round}, {kChange, round}});
+  store(kOwner, {{kRound, round}, {kChange, round}, {kLoss, false}});
+  // Or a power cut would leave the disk behind the copy, as an old one is.
+  const auto synced = std::make_shared<std::promise<void>>();
+  syncer.await([synced](const std::string& /*failure*/) { synced->set_value(); });
+  synced->get_future().wait_for(kPatienceForTheDisk);
+  registry_.put_copies(server_, {{Registry::kLife, to_archive(Copy{round})}});
   if (!missed.empty()) {
     spdlog::warn(
         "its folder is empty or old, so {} device(s) get their settings and locks from the control "
@@ -161,6 +169,10 @@ void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& store
   const std::lock_guard lock(mutex_);
   life_ = round_ = round;
   found_ = std::move(copies);
+}
+
+void SettingsCopy::note_loss(std::map<std::string, SettingsStore::Values>& stored) {
+  store(kOwner, {{kLoss, stored[kOwner][kLoss] = true}});
 }
 
 bool SettingsCopy::has_begun_a_life(const SettingsStore::Values& own) {

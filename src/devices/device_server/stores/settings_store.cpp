@@ -1,6 +1,7 @@
 #include "device_server/stores/settings_store.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
 #include <charconv>
@@ -110,6 +111,24 @@ SettingsStore::SettingsStore(const std::filesystem::path& file)
       backlog_(file.string() + "-backlog", number_from(database_, "SELECT last_number FROM taken"),
                std::bind_front(&SettingsStore::take, this)),
       inherited_through_(number_from(database_, "SELECT coalesce(max(rowid), 0) FROM commands")) {}
+
+bool SettingsStore::set_aside_if_damaged(const std::filesystem::path& file) {
+  try {
+    SettingsStore(file).load();
+    return false;
+  } catch (const Database::Damaged& error) {
+    const std::string aside = file.string() + ".damaged";
+    spdlog::error("{}; it becomes {}", error.what(), aside);
+    // First, since its entries would make a new file seem up to date.
+    for (const char* half : {"-backlog-0", "-backlog-1"}) {
+      if (std::filesystem::exists(file.string() + half)) {
+        std::filesystem::rename(file.string() + half, aside + half);
+      }
+    }
+    Database::rename(file, aside);
+    return true;
+  }
+}
 
 std::map<std::string, SettingsStore::Values> SettingsStore::load() {
   const auto lock = up_to_date();

@@ -20,6 +20,8 @@ class SettingsStore {
   static constexpr const char* kUnderway = "underway";
 
   explicit SettingsStore(const std::filesystem::path& file);
+  // If the file is too damaged to start from, renames it and its backlog, and returns true.
+  static bool set_aside_if_damaged(const std::filesystem::path& file);
 
   std::map<std::string, Values> load();  // By device.
   // Both or neither. They survive the process at once, and a power cut after the next sync().
