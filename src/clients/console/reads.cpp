@@ -5,7 +5,6 @@
 #include <charconv>
 #include <deque>
 #include <limits>
-#include <deque>
 #include <set>
 
 #include "catalog/damage.h"

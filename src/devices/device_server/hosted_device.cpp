@@ -520,8 +520,8 @@ void HostedDevice::after(Duration delay, std::function<void()> job) {
   services_.executor.post_after(delay, strand_,
                                 [this, job = std::move(job), generation = generation_.load()] {
                                   try {
-const CallWatch::Call call(calls_, /*is_job=*/true);
- begin_call();
+                                    const CallWatch::Call call(calls_, /*is_job=*/true);
+                                    begin_call();
                                     if (generation == generation_) job();
                                   } catch (...) {
                                     break_down(current_exception_text());

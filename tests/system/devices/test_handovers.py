@@ -98,10 +98,10 @@ def test_a_copy_that_an_earlier_release_left_behind_is_not_taken(rig):
 class Stage(trainline.Driver):
     """It has no setting, and no encoder."""
 
-    actualPosition = trainline.Property(0.0)  # noqa: N815
-    targetPosition = trainline.Target()  # noqa: N815
+    actualPosition = trainline.Property(0.0)
+    targetPosition = trainline.Target()
 
-    def set_targetPosition(self, to):  # noqa: N802
+    def set_targetPosition(self, to):
         self.actualPosition = to
         self.remember("actualPosition")
 
@@ -129,7 +129,10 @@ def test_a_remembered_position_waits_for_a_user_on_another_server_or_class(rig, 
     devices.timeout = 60
     with trainline.Server(hall.cli.config, "lab", Stage):
         devices["X"].move(3)
-    motor, driver = replace(hall, REAL("Stage", "lab"), REAL(name, server)), type(name, (Stage,), {})
+    motor, driver = (
+        replace(hall, REAL("Stage", "lab"), REAL(name, server)),
+        type(name, (Stage,), {}),
+    )
     for confirms in False, True:
         with trainline.Server(hall.cli.config, server, driver):
             assert (motor.state, motor.actualPosition) == ("ERROR", 3)

@@ -82,8 +82,8 @@ Beat nearest_beat(const Config& config, const Knowledge& known, WallTime time) {
   for (const Run& run : known.catalog.runs() | std::views::values) {
     const Beat& beat = run.settings.beat;
     if (is_track(run.id) || beat.anchors.empty()) continue;
-    const Duration away =
-        std::min(abs(beat.trigger_of(run.first) - time), abs(beat.trigger_of(run.undecided) - time));
+    const Duration away = std::min(abs(beat.trigger_of(run.first) - time),
+                                   abs(beat.trigger_of(run.undecided) - time));
     if (away >= least) continue;
     least = away;
     nearest = &run;

@@ -35,20 +35,20 @@ void LostClaims::on_epoch(const Config& config, std::uint64_t epoch, bool is_fro
   if (is_from_a_copy) last_loss_ = std::max(last_loss_, epoch);
   if (thread_.joinable()) thread_.request_stop();
   // The new thread waits for the old, since the node's own must not.
-  thread_ = std::jthread(
-      [config, loss = last_loss_, before = std::move(thread_)](const std::stop_token& stop) mutable {
-        before = {};
-        Registry registry(config);
-        for (; !stop.stop_requested(); std::this_thread::sleep_for(kRetryEvery)) {
-          try {
-            const auto claims =
-                loss == 0 ? std::map<std::string, std::string>{} : stand_in_claims(config);
-            return registry.make_up_for(loss, claims);
-          } catch (const std::runtime_error&) {
-            // The next try asks another control node.
-          }
-        }
-      });
+  thread_ = std::jthread([config, loss = last_loss_,
+                          before = std::move(thread_)](const std::stop_token& stop) mutable {
+    before = {};
+    Registry registry(config);
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(kRetryEvery)) {
+      try {
+        const auto claims =
+            loss == 0 ? std::map<std::string, std::string>{} : stand_in_claims(config);
+        return registry.make_up_for(loss, claims);
+      } catch (const std::runtime_error&) {
+        // The next try asks another control node.
+      }
+    }
+  });
 }
 
 }  // namespace trainline::devices

@@ -68,8 +68,9 @@ std::vector<Value> KeptValues::load(const std::string& device, const Values& sto
   has_tenure_ = stored.contains(Tenure::kName);
   has_values_ = stored.size() > stored.count(kMaybeOutdated);
   doubtful_readings_.clear();
-  const bool doubts_readings = group_.confirms_settings &&
-                               (maybe_outdated_ || stored_or_default<bool>(stored, kDoubtfulReadings));
+  const bool doubts_readings =
+      group_.confirms_settings &&
+      (maybe_outdated_ || stored_or_default<bool>(stored, kDoubtfulReadings));
   std::vector<Value> values;
   for (std::uint32_t index = 0; index < group_.properties().size(); ++index) {
     const Property& property = group_.properties()[index];

@@ -46,8 +46,8 @@ class KeptValues {
   // The properties whose settings do not let a driver start, or would not if it had hardware.
   [[nodiscard]] std::vector<std::uint32_t> doubtful() const;
   [[nodiscard]] bool lets_driver_start() const;  // No setting or remembered reading is in doubt.
-  [[nodiscard]] std::string doubts() const;  // For people. Empty if there are none.
-  void confirm();                            // Unless a setting is lost.
+  [[nodiscard]] std::string doubts() const;      // For people. Empty if there are none.
+  void confirm();                                // Unless a setting is lost.
   // Why a device that waits for its settings cannot take this write. Empty if it can.
   [[nodiscard]] std::string objection_to_first(std::uint32_t property, const Value& value) const;
   // Ends the doubt. False if the driver is to start without the value, which only its setter gets.

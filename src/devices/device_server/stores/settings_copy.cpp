@@ -121,7 +121,8 @@ SettingsCopy::Copies SettingsCopy::read_all(Registry& registry, const std::strin
   }
 }
 
-std::map<std::string, SettingsStore::Values> SettingsCopy::read_values(Registry& registry, const std::string& server) {
+std::map<std::string, SettingsStore::Values> SettingsCopy::read_values(Registry& registry,
+                                                                       const std::string& server) {
   std::map<std::string, SettingsStore::Values> devices;
   for (auto& [name, copy] : read_all(registry, server)) {
     devices[copy.device].emplace(copy.property, std::move(copy.value));
@@ -129,7 +130,8 @@ std::map<std::string, SettingsStore::Values> SettingsCopy::read_values(Registry&
   return devices;
 }
 
-void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& stored, bool disk_wins, Syncer& syncer) {
+void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& stored, bool disk_wins,
+                             Syncer& syncer) {
   if (disk_wins) registry_.remove_copies(server_);
   Copies copies = read_all(registry_, server_);
   const auto take_number = [&](const char* name) {

@@ -33,11 +33,13 @@ class SettingsCopy {
   // store and to `stored`. If `disk_wins`, it removes the copies instead. If the registry is out of
   // reach, it throws std::runtime_error, and may be called again. If even later values may have
   // been lost, each device in `stored` gets KeptValues::kMaybeOutdated.
-  void reconcile(std::map<std::string, SettingsStore::Values>& stored, bool disk_wins, Syncer& syncer);
+  void reconcile(std::map<std::string, SettingsStore::Values>& stored, bool disk_wins,
+                 Syncer& syncer);
   // Before that, if the disk has had values that are gone. Only a whole copy makes up for them.
   void note_loss(std::map<std::string, SettingsStore::Values>& stored);
   // Of any server, by device. It throws as reconcile() does, and may not run beside that.
-  std::map<std::string, SettingsStore::Values> read_values(Registry& registry, const std::string& server);
+  std::map<std::string, SettingsStore::Values> read_values(Registry& registry,
+                                                           const std::string& server);
   // By what a disk has under the name of no device.
   static bool has_begun_a_life(const SettingsStore::Values& own);
   // On the disk only. If that fails, so do the syncs until it has taken them.
