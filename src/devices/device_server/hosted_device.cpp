@@ -28,6 +28,9 @@ class Lapsed : public Refusal {
   using Refusal::Refusal;
 };
 
+// The device whose driver this thread has called last.
+thread_local const HostedDevice* calling = nullptr;
+
 WallTime wall_clock() { return std::chrono::system_clock::now(); }
 
 std::string current_exception_text() {
@@ -53,6 +56,7 @@ HostedDevice::HostedDevice(const Services& services, const Group& group,
   first_slot_ = services_.publisher_thread.with([&](Publisher& publisher) {
     return publisher.add_device(name_, group.properties(), std::move(values), wall_clock());
   });
+  if (!group.is_simulated) calls_.watch(first_slot_ + group.find(Common::state));
 }
 
 void HostedDevice::restore(const SettingsStore::Values& stored) {
@@ -92,7 +96,7 @@ void HostedDevice::start(std::function<void()> started) {
 }
 
 void HostedDevice::make_driver() {
-  hold_back(group_.confirms_settings && !kept_.doubtful().empty());
+  hold_back(group_.confirms_settings && !kept_.lets_driver_start());
   if (held_back_) return;
   for (auto& [property, value] : kept_.for_new_driver()) {
     const std::uint32_t slot = first_slot_ + property;
@@ -103,6 +107,7 @@ void HostedDevice::make_driver() {
     set_state(State::init);
     show(Common::status, shown_doubts_ = kept_.doubts());
     driver_alarm_ = Alarm::none;
+    begin_call();
     driver_ = group_.blueprint.make(*this);
     if (state_ == State::init) set_state(State::on);
     update_alarm();
@@ -146,11 +151,22 @@ void HostedDevice::close() {
   driver_.reset();
 }
 
-void HostedDevice::break_down(const std::string& cause) {
+void HostedDevice::begin_call() {
+  before_call_.clear();
+  calling = this;
+}
+
+void HostedDevice::break_down(const std::string& cause, bool in_command) {
   spdlog::error("{}: {}", name_, cause);
+  const std::map<std::uint32_t, Value> before = before_call_;
   driver_.reset();
   ++generation_;
-  show(Common::status, cause);
+  const std::uint64_t changes = kept_.changes();
+  for (const auto& entry : before) {
+    kept_.change(entry.first, [&](Setting& it) { it.on_driver_failed(entry.second, in_command); });
+  }
+  if (kept_.changes() != changes) hold_back(group_.confirms_settings);
+  show(Common::status, held_back_ ? cause + "; " + kept_.doubts() : cause);
   set_state(State::error);
   interrupt("its driver failed: " + cause);
 }
@@ -169,9 +185,14 @@ void HostedDevice::submit(const CommandGate::Ticket& ticket, Command command) {
     return services_.settle(ticket, {Status::invalid, error.what()});
   }
   const CommandQueue::Kind kind = kind_of(group_, command);
-  const bool stops = kind == CommandQueue::Kind::stop;
+  enqueue({ticket, std::move(command), kind});
+}
+
+void HostedDevice::enqueue(CommandQueue::Entry entry) {
+  const CommandGate::Ticket ticket = entry.ticket;
+  const bool stops = entry.kind == CommandQueue::Kind::stop;
   std::unique_lock lock(mutex_);
-  const auto refused = queue_.push({ticket, std::move(command), kind}, services_.uptime());
+  const auto refused = queue_.push(std::move(entry), services_.uptime());
   const bool queued = refused.empty() || refused.back().entry.ticket != ticket;
   if (stops && queued) writer_.on_stop_arrived();
   lock.unlock();
@@ -186,13 +207,27 @@ void HostedDevice::submit(const CommandGate::Ticket& ticket, Command command) {
 // There is one such job for each command that joined the queue, also if a stop has cancelled it.
 void HostedDevice::run_next() {
   std::unique_lock lock(mutex_);
-  const std::optional<CommandQueue::Entry> next = queue_.pop();
-  lock.unlock();
+  std::optional<CommandQueue::Entry> next = queue_.pop();
   if (!next) return;
   const bool stops = next->kind == CommandQueue::Kind::stop;
+  const bool drives = next->command.verb == Verb::set || next->command.verb == Verb::call;
+  const bool could_end_a_later_stop =
+      underway_ && underway_->is_stop && drives && !stops && queue_.may_precede_a_stop(*next);
+  lock.unlock();
+  if (could_end_a_later_stop) return await_end_of_stop(std::move(*next));
   if (stops) writer_.await();  // For its mark.
   run(next->ticket, next->command);
   if (stops) writer_.on_stop_done();
+}
+
+void HostedDevice::await_end_of_stop(CommandQueue::Entry entry) {
+  constexpr Duration kLookEvery = 20ms;
+  constexpr Duration kTimeToAnswer = 250ms;
+  if (entry.command.deadline - services_.uptime() < kTimeToAnswer) {
+    return writer_.refuse({std::move(entry), {Status::refused, "a later stop is still underway"}});
+  }
+  services_.executor.post_after(kLookEvery, strand_,
+                                [this, entry = std::move(entry)] { enqueue(entry); });
 }
 
 std::string HostedDevice::lapse() const {
@@ -211,6 +246,7 @@ void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command
                 {wall_clock(), command.who, summarise(command)},
                 command.is_stop() ? Needs::stop_mark : Needs::nothing,
                 kept_.changes()};
+  action.is_stop = command.is_stop();
   const auto copy_due = copy_due_for(command, services_.uptime());
   const bool is_first_value = gives_first_value(command);
   Outcome outcome;
@@ -276,7 +312,7 @@ Outcome HostedDevice::reset() {
   driver_.reset();
   ++generation_;
   abandon("its driver was reset");
-  if (held_back_) kept_.confirm_copies();
+  if (held_back_) kept_.confirm();
   make_driver();
   if (driver_) return {};
   return {Status::failed, std::get<std::string>(read(group_.find(Common::status)).value)};
@@ -308,6 +344,8 @@ Outcome HostedDevice::drive(Action& action, const Command& command) {
   const auto log = [&](std::string_view event) {
     writer_.log(event, action.ticket, command, wall_clock());
   };
+  const CallWatch::Call call(calls_, /*is_job=*/false);
+  begin_call();
   if (command.verb == Verb::call && command.name == kResetCommand) {
     Outcome outcome = reset();
     log(driver_ ? "applied" : "refused");
@@ -349,7 +387,7 @@ Outcome HostedDevice::drive(Action& action, const Command& command) {
   } catch (...) {
     not_applied("threw");
     const std::string cause = current_exception_text();
-    break_down(cause);
+    break_down(cause, /*in_command=*/true);
     return {Status::unknown, "its driver failed part-way: " + cause};
   }
 }
@@ -405,12 +443,15 @@ void HostedDevice::publish(std::string_view property, Value value) {
   } else {
     services_.publisher_thread.publish(first_slot_ + index, std::move(value));
   }
+  calls_.on_sign_of_life();
   if (has_alarm_limits(declared)) update_alarm();
 }
 
-void HostedDevice::tell_setting(Setting& setting, std::uint32_t property,
-                                const Value& shown) const {
+void HostedDevice::tell_setting(Setting& setting, std::uint32_t property, const Value& shown) {
   if (exiting_) return setting.on_shown_at_exit(shown);
+  if (calling == this && setting.is_at_rest()) {
+    before_call_.try_emplace(property, setting.record().value);
+  }
   const bool is_commands =
       in_command_ == std::this_thread::get_id() &&
       !(underway_ && underway_->write && underway_->write->property == property);
@@ -418,6 +459,7 @@ void HostedDevice::tell_setting(Setting& setting, std::uint32_t property,
 }
 
 void HostedDevice::rely_on(std::string_view property, std::shared_ptr<const LastHeard> source) {
+  calls_.stop_watching();  // Its values do not depend on its calls.
   const std::uint32_t slot = first_slot_ + require(property);
   services_.publisher_thread.with([&](Publisher& publisher) { publisher.rely_on(slot, source); });
 }
@@ -478,6 +520,8 @@ void HostedDevice::after(Duration delay, std::function<void()> job) {
   services_.executor.post_after(delay, strand_,
                                 [this, job = std::move(job), generation = generation_.load()] {
                                   try {
+                                    const CallWatch::Call call(calls_, /*is_job=*/true);
+                                    begin_call();
                                     if (generation == generation_) job();
                                   } catch (...) {
                                     break_down(current_exception_text());
@@ -489,6 +533,7 @@ void HostedDevice::set_state(State state) {
   state_ = state;
   state_set_at_ = std::chrono::steady_clock::now();
   blocked_ = false;
+  calls_.on_sign_of_life();
   const std::lock_guard lock(mutex_);
   if (!retired_) show(Common::state, state_name(state));
 }
@@ -497,6 +542,7 @@ void HostedDevice::remember(std::string_view property) {
   const std::uint32_t index = require(property);
   const Value value = read(index).value;
   if (kept_.has_setting(index)) {
+    before_call_.erase(index);
     kept_.change(
         index, [&](Setting& it) { it.on_settled(value); }, /*even_if_unchanged=*/true);
   } else {

@@ -10,6 +10,7 @@
 #include "device_protocol/directory.h"
 #include "device_server/commands/device_lock.h"
 #include "device_server/device_writer.h"
+#include "device_server/publishing/call_watch.h"
 
 namespace trainline::devices {
 
@@ -82,6 +83,7 @@ class HostedDevice final : public Context {
     Needs needs = Needs::nothing;
     std::uint64_t changes_before = 0;  // Of the kept values.
     std::optional<Write> write;
+    bool is_stop = false;
   };
 
   // Returns its first values.
@@ -89,9 +91,12 @@ class HostedDevice final : public Context {
   void make_driver();
   void hold_back(bool held);
   void show_doubts();
-  void break_down(const std::string& cause);
+  void begin_call();
+  void break_down(const std::string& cause, bool in_command = false);
 
+  void enqueue(CommandQueue::Entry entry);
   void run_next();
+  void await_end_of_stop(CommandQueue::Entry entry);
   void run(const CommandGate::Ticket& ticket, const Command& command);
   [[nodiscard]] bool gives_first_value(const Command& command) const;
   [[nodiscard]] std::string obstacle_to_first_value(const Command& command) const;
@@ -107,7 +112,7 @@ class HostedDevice final : public Context {
   void doubt_goal(std::uint32_t property, const Value& goal);
   void finish_write(const Write& write);
   void end_underway(const Outcome& end);
-  void tell_setting(Setting& setting, std::uint32_t property, const Value& shown) const;
+  void tell_setting(Setting& setting, std::uint32_t property, const Value& shown);
 
   [[nodiscard]] DeviceLock::Now now() const;
   void watch_lock();
@@ -130,6 +135,7 @@ class HostedDevice final : public Context {
   std::atomic<std::thread::id> in_command_{};  // Runs the driver's call(), for any but a stop.
   std::atomic<unsigned> generation_ = 0;       // Jobs of a driver that has thrown do not run.
   std::atomic<Alarm> driver_alarm_ = Alarm::none;
+  CallWatch calls_{services_.publisher_thread};
 
   mutable std::mutex mutex_;  // For what follows, and for working out the alarm.
   CommandQueue queue_{services_.stop_mark.before_start()};
@@ -143,6 +149,7 @@ class HostedDevice final : public Context {
   bool obeying_ = false;    // A client's command is being applied.
   bool held_back_ = false;  // It gets no driver until its settings are confirmed.
   std::string shown_doubts_;
+  std::map<std::uint32_t, Value> before_call_;  // Settings that the present call has shown.
   std::optional<Action> underway_;
   DeviceLock lock_;
   bool watching_lock_ = false;

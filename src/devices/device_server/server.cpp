@@ -14,6 +14,7 @@
 #include "device_server/ownership/claim_keeper.h"
 #include "device_server/ownership/folder_lock.h"
 #include "device_server/publishing/image_server.h"
+#include "device_server/stores/handover.h"
 #include "device_server/stores/history_writer.h"
 
 namespace trainline::devices {
@@ -23,6 +24,7 @@ constexpr Duration kTick = 50ms;
 constexpr Duration kBlocked = HostedDevice::kBlockedAfter;
 constexpr Duration kStalledAfter = 3s;
 constexpr Duration kClaimAgainAfter = 500ms;
+constexpr const char* kLastHost = "last host";  // Stored beside the stop mark.
 
 }  // namespace
 
@@ -32,12 +34,15 @@ class Server::Parts {
         const Classes& classes)
       : folder_lock_(folder),
         folder_owner_(folder, name),
+        was_damaged_(SettingsStore::set_aside_if_damaged(folder / "settings.sqlite")),
         settings_(folder / "settings.sqlite"),
         stop_mark_(config, name, settings_, stored_[StopMark::kOwner], holder_.boot, born_),
         settings_copy_(config, name, settings_),
+        handover_(config, name, settings_copy_),
         applied_log_(folder / "applied.jsonl"),
         devices_fingerprint_(devices_fingerprint(config)),
         inventory_(services_, name, classes) {
+    if (was_damaged_) settings_copy_.note_loss(stored_);
     Inventory::Added added = inventory_.add(inventory_.plan(config), {});
     history_writer_.emplace(folder / "history.sqlite", std::move(added.slots),
                             config.hall.device_history_bytes, settings_,
@@ -54,7 +59,7 @@ class Server::Parts {
     bus_.emplace(config, Bus::Kind::server, name, std::bind_front(&Parts::on_messages, this));
     bus_->listen();
     claim_keeper_.emplace(config, Directory(config), name, incarnation_, holder_, folder_owner_,
-                          takes_over_);
+                          past_of_folder());
     ticker_ = std::jthread([this, first = std::move(added.devices)](const std::stop_token& stop) {
       keep_house(stop, first);
     });
@@ -72,6 +77,7 @@ class Server::Parts {
 
  private:
   void keep_house(const std::stop_token& stop, const std::vector<HostedDevice*>& first);
+  ClaimKeeper::Past past_of_folder();
   void start(const std::vector<HostedDevice*>& devices);
   bool restore_settings(const std::vector<HostedDevice*>& devices);
   void follow_reloads(const std::stop_token& stop);
@@ -95,6 +101,7 @@ class Server::Parts {
   // After the lock: clients rely on the folder's last incarnation having ended before this one
   // began.
   const Instant born_ = boot_clock();
+  const bool was_damaged_;
   SettingsStore settings_;
   // What earlier lives stored, until the devices have taken it.
   std::map<std::string, SettingsStore::Values> stored_ = settings_.load();
@@ -102,6 +109,7 @@ class Server::Parts {
   // An operator has removed the owner of a folder that has some devices' values.
   const bool takes_over_ = folder_owner_.token().empty() && stored_.size() > 1;
   SettingsCopy settings_copy_;
+  Handover handover_;
   Syncer syncer_{[this] { settings_copy_.sync(); }};
   AppliedLog applied_log_;
   WriteThread write_thread_;
@@ -180,6 +188,13 @@ Server::Parts::Shortfall Server::Parts::grow(const Config& config) {
       auto stored = settings_.load();
       std::string obstacle = claim_keeper_->extend(Directory(config), plan.devices);
       if (!obstacle.empty()) return {std::move(obstacle), true};
+      std::map<std::string, const Group*> groups;
+      for (const auto& entry : plan.devices) groups[entry.name] = &plan.groups.at(entry.group);
+      try {
+        handover_.receive(groups, stored, /*disk_wins=*/false);
+      } catch (const std::runtime_error& error) {
+        return {fmt::format("it waits for its new devices' settings: {}", error.what()), true};
+      }
       const Inventory::Added added = inventory_.add(std::move(plan), std::move(stored));
       history_writer_->add_slots(added.slots);
       publisher_thread_.record_all();
@@ -195,19 +210,31 @@ Server::Parts::Shortfall Server::Parts::grow(const Config& config) {
   }
 }
 
+ClaimKeeper::Past Server::Parts::past_of_folder() {
+  if (takes_over_) return ClaimKeeper::Past::taken_over;
+  const SettingsStore::Values& own = stored_[StopMark::kOwner];
+  const bool has_driven = own.contains(kLastHost) ? own.at(kLastHost) == Value(holder_.host)
+                                                  : SettingsCopy::has_begun_a_life(own);
+  return has_driven ? ClaimKeeper::Past::has_driven : ClaimKeeper::Past::none;
+}
+
 void Server::Parts::start(const std::vector<HostedDevice*>& devices) {
   for (HostedDevice* device : devices) device->start([this] { ++started_; });
 }
 
 // False if the control nodes are out of reach.
 bool Server::Parts::restore_settings(const std::vector<HostedDevice*>& devices) {
-  // Their only values may have been lost with the disk.
+  std::map<std::string, const Group*> groups;
   for (const HostedDevice* device : devices) {
+    groups[device->name()] = &device->group();
+    // Its only values may have been lost with the disk.
     if (device->group().starts_with_stored_values) stored_.try_emplace(device->name());
   }
   try {
     stop_mark_.reconcile();
-    settings_copy_.reconcile(stored_, takes_over_);
+    settings_copy_.store(StopMark::kOwner, {{kLastHost, holder_.host}});
+    settings_copy_.reconcile(stored_, takes_over_, syncer_);
+    handover_.receive(groups, stored_, takes_over_);
     if (takes_over_) claim_keeper_->finish_takeover();
   } catch (const std::runtime_error& error) {
     const std::lock_guard lock(mutex_);
@@ -361,6 +388,10 @@ void Server::Parts::describe(nlohmann::json& status) {
   if (const std::string failure = syncer_.failure(); !failure.empty()) {
     warnings.push_back(
         "settings may not survive a power cut until it is restarted on a sound disk: " + failure);
+  }
+  if (was_damaged_) {
+    warnings.push_back(
+        "its settings are from the control nodes' copy; its own are in settings.sqlite.damaged");
   }
   if (write_thread_.lag() > kStalledAfter) {
     warnings.push_back("its disk has stalled, so settings and locks are applied but not confirmed");

@@ -12,6 +12,7 @@
 
 #include "device_server/ownership/registry.h"
 #include "device_server/stores/settings_store.h"
+#include "device_server/stores/syncer.h"
 
 namespace trainline::devices {
 
@@ -32,7 +33,17 @@ class SettingsCopy {
   // store and to `stored`. If `disk_wins`, it removes the copies instead. If the registry is out of
   // reach, it throws std::runtime_error, and may be called again. If even later values may have
   // been lost, each device in `stored` gets KeptValues::kMaybeOutdated.
-  void reconcile(std::map<std::string, SettingsStore::Values>& stored, bool disk_wins);
+  void reconcile(std::map<std::string, SettingsStore::Values>& stored, bool disk_wins,
+                 Syncer& syncer);
+  // Before that, if the disk has had values that are gone. Only a whole copy makes up for them.
+  void note_loss(std::map<std::string, SettingsStore::Values>& stored);
+  // Of any server, by device. It throws as reconcile() does, and may not run beside that.
+  std::map<std::string, SettingsStore::Values> read_values(Registry& registry,
+                                                           const std::string& server);
+  // By what a disk has under the name of no device.
+  static bool has_begun_a_life(const SettingsStore::Values& own);
+  // On the disk only. If that fails, so do the syncs until it has taken them.
+  void store(const std::string& device, const SettingsStore::Values& values);
   // From any thread, as the value is given to the store.
   void note(const std::string& device, const std::string& property, const Value& value);
   // Syncs the store, and then has what was noted sent. For one thread.
@@ -59,8 +70,7 @@ class SettingsCopy {
   using Waiters = std::map<std::string, std::vector<Done>>;  // By device.
   struct Call;
 
-  Copies read_all();
-  void store(const std::string& device, const SettingsStore::Values& values);
+  Copies read_all(Registry& registry, const std::string& server);
   // These three with the lock held. They return those that are to wait no longer.
   Waiters take_awaited(Call& call);
   void take_others(Call& call);
