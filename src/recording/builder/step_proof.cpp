@@ -113,7 +113,8 @@ class Walk {
     }
     for (const Leg& leg : legs) {
       // A train at which they part may be a spurious trigger, however close to the right one.
-      const bool have_parted = have_clocks && follow_clocks(leg) && !ends_in_jump(leg);
+      const bool have_parted = (have_clocks && follow_clocks(leg) && !ends_in_jump(leg)) ||
+                               (!have_clocks && follow_arrivals(leg));
       const bool is_same_pause = have_clocks && ends_same_pause(leg);
       if ((is_same_pause || !(have_parted || is_refuted_)) && is_witness(leg, is_same_pause)) {
         proof_.has_witness = true;
@@ -205,6 +206,26 @@ class Walk {
     if (error_ >= margin) lose_witness();
     level();
     return false;
+  }
+
+  // With no clocks, a counter that has slipped shows only in trains that come a whole trigger
+  // apart, although the later is not catching up. True if this is one.
+  bool follow_arrivals(const Leg& leg) {
+    if (detector_.identified_by() != IdentifiedBy::frame_number || !leg.is_remembered() ||
+        leg.own.end->arrived == WallTime{} || leg.other.end->arrived == WallTime{}) {
+      return false;
+    }
+    const Duration later = leg.own.end->arrived - leg.other.end->arrived;
+    const Duration nearly_a_trigger = detector_.beat.period * 7 / 8;
+    // At such a rate, arrivals usually differ by more than a trigger.
+    if (!detector_.arrival_tolerance && nearly_a_trigger < detector_.arrivals_within())
+      return false;
+    if (abs(later) <= std::max(nearly_a_trigger, detector_.arrivals_within())) return false;
+    const Duration gain = leg.other.end->pace - leg.own.end->pace;
+    if ((later > 0ns ? gain : -gain) > detector_.beat.period / 8) return false;
+    proof_.has_witness = false;
+    proof_.blame = later;
+    return true;
   }
 
   [[nodiscard]] Duration oddness(const Way& way, std::uint64_t ids) const {

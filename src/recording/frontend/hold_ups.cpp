@@ -10,6 +10,13 @@ namespace {
 constexpr Duration kUsualJitter = 5ms;
 constexpr Duration kLongestWait = 250ms;
 
+// With only a counter, a late train may follow a missed trigger, and just the next one can tell.
+Duration patience_of(const DetectorConfig& detector, std::size_t late_trains) {
+  const Duration usual = std::min(kLongestWait, detector.buffer / 8);
+  const Duration for_next = std::min(detector.beat.period * 5 / 4, detector.buffer / 3);
+  return detector.trust_frame_counter && late_trains == 1 ? std::max(usual, for_next) : usual;
+}
+
 }  // namespace
 
 void HoldUps::add(PackedTrain train, bool is_break, Instant now) {
@@ -37,7 +44,15 @@ void HoldUps::add(PackedTrain train, bool is_break, Instant now) {
 }
 
 void HoldUps::advance(Instant now) {
-  if (late_.empty() || now - late_since_ <= std::min(kLongestWait, detector_.buffer / 8)) return;
+  if (late_.empty() || now - late_since_ <= patience_of(detector_, late_.size())) return;
+  // One that has just fallen further behind has a wait of its own.
+  if (detector_.trust_frame_counter && late_.size() > 1 &&
+      lateness(late_.back()) - lateness(late_[late_.size() - 2]) > slack()) {
+    PackedTrain newest = std::move(late_.back());
+    late_.pop_back();
+    release();
+    return add(std::move(newest), false, now);
+  }
   const bool was_rush = late_.size() > 1 && late_[1].sighting.arrived - late_[0].sighting.arrived <
                                                 detector_.beat.period / kMostSpeedUp;
   if (was_rush && has_caught_up()) put_on_beat();
@@ -65,6 +80,10 @@ Duration HoldUps::lateness(const PackedTrain& train) const {
 }
 
 void HoldUps::release() {
+  for (std::size_t at = 1; detector_.trust_frame_counter && at < late_.size(); ++at) {
+    if (lateness(late_[at - 1]) - lateness(late_[at]) <= detector_.beat.period / 8) continue;
+    late_[at - 1].sighting.is_catching_up = late_[at].sighting.is_catching_up = true;
+  }
   for (PackedTrain& train : std::exchange(late_, {})) pass_on(std::move(train), false);
 }
 

@@ -46,7 +46,8 @@ StepRecord::Entry StepRecord::add(TrainId train, const Sighting& sighting,
   }
   if (stamp || !last_stamp_) {
     history_.add({train, stamp.value_or(0ns), has_clock_, sighting.arrived, entry.triggered,
-                  steady_to_hall, sighting.lost_before.value_or(0), sighting.held_up > 0ns});
+                  steady_to_hall, sighting.lost_before.value_or(0), sighting.held_up > 0ns,
+                  sighting.is_catching_up});
   }
   entry.evidence.history = history_.trains();
   if (stamp && has_clock_) {

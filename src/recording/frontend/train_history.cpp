@@ -57,7 +57,7 @@ void TrainHistory::follow_arrivals(const Train& train, Kept& kept) {
   kept.is_rushed = wait < (is_timed ? due / 2 : period / kMostSpeedUp);
   const bool is_prompt = is_timed && abs(train.arrived - last->triggered - due) <= slack;
   kept.past.is_settled = !kept.is_rushed && (is_prompt || abs(wait - due) <= slack);
-  kept.is_rushed = kept.is_rushed && !train.is_put_on_beat;
+  kept.is_rushed = (kept.is_rushed || train.is_catching_up) && !train.is_put_on_beat;
   if (is_timed || due >= period / kMostSpeedUp) kept.past.pace = std::min(due, period);
   if (kept.past.is_settled && !is_timed && kept_.size() == 2) kept_[0].past.is_settled = true;
   if (!is_timed || kept_.empty()) return;

@@ -28,6 +28,7 @@ class TrainHistory {
     Duration steady_to_hall{};
     std::uint64_t lost_before = 0;
     bool is_put_on_beat = false;  // It was held up, and `triggered` makes up for that.
+    bool is_catching_up = false;  // It was held up, by a time that may not be known.
   };
 
   explicit TrainHistory(const DetectorConfig& detector) : detector_(detector) {}

@@ -18,7 +18,10 @@ constexpr std::int64_t kMostTrainsInBurst = 16;
 }  // namespace
 
 BurstCutter::BurstCutter(const DetectorConfig& detector, Sink sink)
-    : detector_(detector), length_(detector.shape.frames), sink_(std::move(sink)) {}
+    : detector_(detector),
+      length_(detector.shape.frames),
+      sink_(std::move(sink)),
+      rests_(detector) {}
 
 std::optional<TrainId> BurstCutter::train_from(std::int64_t frame) const {
   if (frame < 1) return std::nullopt;
@@ -35,7 +38,7 @@ std::int64_t BurstCutter::start_of(std::int64_t frame, std::int64_t phase) const
 
 void BurstCutter::add(const jungfrau::Header& header, const Packet& packet) {
   const Moment moment{static_cast<std::int64_t>(header.frame % kFrameNumbers), packet.arrived,
-                      header.time};
+                      header.time, header.cell()};
   const Instant now = packet.arrived;
   const bool follows_silence = now - heard_ > kMostReordering;
   const bool begins_anew =
@@ -49,6 +52,11 @@ void BurstCutter::add(const jungfrau::Header& header, const Packet& packet) {
     cut_before({held_.rbegin()->first + 1, last_end_.is_burst, true}, now);
   }
   if (begins_anew) past_.clear();
+  if (begins_anew || (follows_silence && moment.frame <= rests_.newest_frame() - length_)) {
+    rests_.forget();
+    if (detector_.trust_frame_counter) last_end_ = {1, true, last_end_.is_stop};
+  }
+  rests_.add(moment.frame, now);
 
   heard_ = now;
   if (held_.empty()) held_since_ = now;
@@ -78,13 +86,37 @@ std::optional<Duration> BurstCutter::spacing_in_burst(const Moment& earlier,
   return spacing;
 }
 
+bool BurstCutter::has_no_clock() const {
+  const std::uint64_t stamp = held_.begin()->second.moment.stamp;
+  return detector_.trust_frame_counter && stamp == held_.rbegin()->second.moment.stamp &&
+         (stamp == 0 || held_.size() > 1);
+}
+
+// Of the frames that are held, the next one that is in the same memory cell as the oldest.
+std::optional<std::int64_t> BurstCutter::next_in_first_cell(std::int64_t before) const {
+  for (const auto& [number, frame] : held_ | std::views::drop(1)) {
+    if (number >= before) break;
+    if (frame.moment.cell == held_.begin()->second.moment.cell) return number;
+  }
+  return std::nullopt;
+}
+
+std::optional<BurstCutter::End> BurstCutter::find_end_with_no_clock(Instant now) const {
+  const Moment& first = held_.begin()->second.moment;
+  const std::int64_t counted = start_of(first.frame, last_end_.frame) + length_;
+  if (held_.rbegin()->first + 1 < counted) return std::nullopt;
+  std::optional<std::int64_t> end;
+  if (trains_from_first_cell_ > 1 && first.cell == first_cell_) end = next_in_first_cell(counted);
+  if (!end) end = rests_.end_of(first.frame, first.arrived, counted, now);
+  return end ? std::optional(End{*end, true}) : std::nullopt;
+}
+
 // Of the oldest train that is held, once that is known.
 std::optional<BurstCutter::End> BurstCutter::find_end(Instant now) const {
   const Moment& first = held_.begin()->second.moment;
   const std::int64_t counted = start_of(first.frame, 1) + length_;
-  if (length_ == 1 || detector_.trust_frame_counter) {
-    return held_.rbegin()->first + 1 >= counted ? std::optional(End{counted}) : std::nullopt;
-  }
+  if (length_ == 1) return End{counted};
+  if (has_no_clock()) return find_end_with_no_clock(now);
 
   const Moment* last = &first;
   std::optional<Duration> widest;  // Of the spacings so far, if these frames are a burst.
@@ -145,6 +177,11 @@ void BurstCutter::cut_before(const End& end, Instant now) {
   Cut cut{train_from(std::max(start, end.frame - length_))};
   if (cut.id == train_from(end.frame)) cut.id.reset();
   if (frames > length_ || (lost_none && frames < length_)) cut.misfit = frames;
+
+  const std::uint8_t cell = held_.begin()->second.moment.cell;
+  if (std::exchange(first_cell_, cell) != cell) trains_from_first_cell_ = 0;
+  const bool shows_cells = frames == length_ && !next_in_first_cell(end.frame);
+  trains_from_first_cell_ = shows_cells ? trains_from_first_cell_ + 1 : 0;
 
   last_end_ = end;
   past_.push_front({std::clamp(end.frame - length_, start, first), end.frame, now, cut});

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "sources/jungfrau_packet.h"
+#include "sources/rests.h"
 
 namespace trainline {
 
@@ -18,8 +19,10 @@ namespace trainline {
 //
 // Frames that follow each other, by the module's own clock, more closely than they would if they
 // filled the period are one burst. That is a train, wherever the counter stands. All other frames
-// are counted off from frame 1, and so is every frame with `trust_frame_counter`.
-// Arrival times only say how long a missing packet is waited for.
+// are counted off from frame 1. Arrival times only say how long a missing packet is waited for.
+//
+// With no clock, frames are counted off too, but anew from wherever their memory cells or their
+// arrivals (rests.h) show that a burst has begun.
 class BurstCutter {
  public:
   struct Packet {
@@ -51,6 +54,7 @@ class BurstCutter {
     std::int64_t frame = 0;
     Instant arrived;
     std::uint64_t stamp = 0;
+    std::uint8_t cell = 0;
   };
   struct Frame {
     Moment moment;
@@ -75,6 +79,9 @@ class BurstCutter {
   [[nodiscard]] std::optional<Duration> spacing_in_burst(const Moment& earlier,
                                                          const Moment& later) const;
   [[nodiscard]] std::optional<End> find_end(Instant now) const;
+  [[nodiscard]] bool has_no_clock() const;
+  [[nodiscard]] std::optional<End> find_end_with_no_clock(Instant now) const;
+  [[nodiscard]] std::optional<std::int64_t> next_in_first_cell(std::int64_t before) const;
   [[nodiscard]] End end_of_burst(const Moment& first, const Moment& last, const Moment& next) const;
   void cut_before(const End& end, Instant now);
 
@@ -87,6 +94,10 @@ class BurstCutter {
   Instant looked_{};
   std::map<std::int64_t, Frame> held_;  // By number.
   Instant held_since_{};
+  Rests rests_;
+  // The last so many trains each had this cell in their first frame, and in no other.
+  std::uint8_t first_cell_ = 0;
+  unsigned trains_from_first_cell_ = 0;
   std::deque<Past> past_;  // The last few, for packets that come late. Newest first.
 };
 

@@ -41,6 +41,7 @@ struct Sighting {
   std::optional<std::uint64_t> lost_before;
   bool follows_stop = false;       // It was a stop of the detector that skipped those numbers.
   Duration held_up{};              // The front-end works this out, if there are no timestamps.
+  bool is_catching_up = false;     // Likewise: it was late, and the next trains were less so.
   bool is_id_unconfirmed = false;  // And this, which is as in Evidence.
 };
 

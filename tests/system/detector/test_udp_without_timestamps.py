@@ -2,7 +2,7 @@
 
 import time
 
-from tagged_detector import FIRST, TaggedDetector
+from tagged_detector import FIRST, TaggedDetector, whole
 
 from trainline_check.rig.waiting import wait_for
 
@@ -35,6 +35,26 @@ def test_a_trigger_that_comes_nearly_a_period_early_is_kept(rig):
     run = detector.start_run()
     detector.pauses[early := len(detector.sent_at) + 15] = -0.09
     assert early in {tags[0][0] for tags in stored_after(detector, run, early + 10).values()}
+
+
+def test_a_short_burst_shifts_no_later_train(rig):
+    detector = TaggedDetector(rig, keys=TRUSTED, has_stamps=False)
+    run = detector.start_run()
+    short = len(detector.sent_at) + 10
+    detector.frames = lambda trigger: 3 if trigger == short else 4
+    stored = list(stored_after(detector, run, short + 15).values())
+    assert all(tags == whole(tags[0][0]) for tags in stored)
+    assert whole(short - 1) in stored and whole(short + 1) in stored
+
+
+def test_a_module_that_misses_a_trigger_is_left_out(rig):
+    detector = TaggedDetector(rig, 3, rate_hz=2, keys=TRUSTED, has_stamps=False)
+    run = detector.start_run()
+    missed = len(detector.sent_at) + 4
+    detector.misses = lambda trigger, module: (trigger, module) == (missed, 1)
+    stored = stored_after(detector, run, missed + 8)
+    assert all(tags == stored[train, 0] for (train, _), tags in stored.items())
+    assert whole(missed + 4) in stored.values()
 
 
 def test_a_module_that_is_as_late_as_its_counter_is_ahead_is_kept_if_that_is_declared(rig):

@@ -22,6 +22,7 @@ struct Setting {
   bool has_feed = true;
   bool has_stamps = false;
   Duration spacing = 20us;  // Of a burst's frames.
+  bool names_cells = true;
 };
 
 // A detector whose faults are scripted, and which knows what each may cost.
@@ -64,7 +65,7 @@ class Script {
                    .bunch_id = setting_.has_feed ? id + own.id_offset + (is_next ? 1 : 0) : 0,
                    .time = setting_.has_stamps ? static_cast<std::uint64_t>(taken / 100ns) : 0,
                    .module = module,
-                   .flags = jungfrau::flags_of(at % 16, {})},
+                   .flags = jungfrau::flags_of(setting_.names_cells ? at % 16 : 0, {})},
                   {trigger, at});
       }
     }
@@ -651,6 +652,89 @@ TEST(RightFrames, LongStallsWithinBurstsThatFollowEachOtherMixNoTriggers) {
   const auto mixed =
       std::ranges::count_if(hall.run(), [](const auto& it) { return it.frames[0].position != 0; });
   EXPECT_EQ(mixed, 0);
+}
+
+TEST(RightFrames, WithNoTimestampsAShortBurstShiftsNoLaterTrain) {
+  for (const Duration period : {1000ms, 500ms, 100ms, 10ms}) {
+    for (const bool names_cells : {false, true}) {
+      for (const std::vector<unsigned>& bursts :
+           {std::vector{1U}, {2U}, {3U}, {2U, 2U}, {3U, 3U}, {3U, 4U, 1U}}) {
+        SCOPED_TRACE(fmt::format("{} ms, cells {}, bursts {}", period / 1ms, names_cells,
+                                 testing::PrintToString(bursts)));
+        Script script({2, 4, period, false, false, 20us, names_cells});
+        script.trains(10);
+        for (const unsigned frames : bursts) script.trigger(frames);
+        script.trains(bursts == std::vector{2U} ? 1 : 10);
+        script.check();
+      }
+    }
+  }
+}
+
+TEST(RightFrames, WithNoTimestampsCellsShowAShortBurstAmongPacketsThatWereHeldUp) {
+  Script script({.modules = 1, .has_feed = false});
+  script.trains(10);
+  script.held_from = script.time;
+  script.held_until = script.time + 450ms;
+  script.trigger(3);
+  script.trains(10);
+  script.check();
+}
+
+TEST(RightFrames, WithNoTimestampsAShortBurstAmongSingleShotsShiftsNoLaterTrain) {
+  Script script({.modules = 1, .has_feed = false, .names_cells = false});
+  for (unsigned shot = 0; shot < 12; ++shot) {
+    script.trigger(shot == 6 ? 3 : 4);
+    script.time += 1100ms + 70ms * shot;
+  }
+  script.check();
+}
+
+TEST(RightFrames, ATrustedCounterMayBeginAnywhere) {
+  for (const Duration period : {1000ms, 100ms, 10ms}) {
+    for (const unsigned counter : {2, 3, 4, 1003}) {
+      SCOPED_TRACE(fmt::format("{} ms, from {}", period / 1ms, counter));
+      Script script({.modules = 1, .period = period, .has_feed = false});
+      script.counter = counter;
+      script.quirks[0].may_lack = true;
+      script.trains(1);
+      script.quirks[0] = {};
+      script.trains(12);
+      script.check();
+    }
+  }
+}
+
+TEST(RightFrames, WithNoTimestampsBurstsOfAnotherLengthAreNeverMixed) {
+  for (const unsigned frames : {1, 2, 3}) {
+    PacketHall hall(1, 4, 100ms, with_neither);
+    for (unsigned frame = 0; frame < 40 * frames; ++frame) {
+      hall.send(1s + 100ms * (frame / frames), {.frame = frame + 1},
+                {frame / frames, frame % frames});
+    }
+    EXPECT_EQ(hall.run().size(), 0) << frames;
+  }
+}
+
+TEST(RightFrames, WithNoTimestampsAModuleThatMissesATriggerIsOutOfStep) {
+  for (const unsigned modules : {2, 3}) {
+    for (const unsigned frames : {1, 4}) {
+      for (const Duration period : {1000ms, 100ms, 20ms}) {
+        SCOPED_TRACE(fmt::format("{} modules, {} frames, {} ms", modules, frames, period / 1ms));
+        const std::int64_t missed = modules == 2 ? 1 : 3;
+        Script script({modules, frames, period, false});
+        script.trains(20);
+        script.quirks[0] = {.may_lack = true, .is_deaf = true};
+        script.trains(missed);
+        script.quirks[0] = {.counter_offset = -missed * frames, .may_lack = true};
+        script.trains(30);
+        script.held_from = script.time;
+        script.held_until = script.time + 3 * period / 2;
+        script.trains(30);
+        script.check();
+      }
+    }
+  }
 }
 
 TEST(RightFrames, WithNoFeedEvenFramesAreCountedFromTheFirstHoweverTheyAreHeldUp) {
