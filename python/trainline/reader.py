@@ -111,7 +111,7 @@ class FetchedRun:
         out_of_step: bool = False,
     ) -> NDArray[Any]:
         """One train as (frames, modules, rows, cols): the stored values, or float32 photons with
-        NaN for bad pixels. A module that the train lacks is 0, or 65535 in counts, or NaN.
+        NaN for bad pixels. A module that the train lacks is 65535, -32768 in int16, or NaN.
         So is one whose frames may be of another trigger, unless `out_of_step` asks for them."""
         chosen = self.modules if modules is None else tuple(modules)
         frame_shape = self._frame_shape if calibrated else self._stored_shape
@@ -125,7 +125,7 @@ class FetchedRun:
             if stored.is_described:
                 return out
             count, _ = reader.frames_by_ledger(train)
-            lacking = np.iinfo(dtype).max if self.processing == "photons" and not calibrated else 0
+            lacking = -32768 if self.processing == "offset" else 65535
             return np.full((count, *out.shape[1:]), np.nan if calibrated else lacking, dtype)
 
         return self._ask(read)

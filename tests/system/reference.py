@@ -72,7 +72,7 @@ def common_mode_of(chip, adu_per_photon):
 
 def photons(adu, adu_per_photon, saturated=False):
     counts = np.rint(np.nan_to_num(adu).astype(np.float32) * np.float32(1 / adu_per_photon))
-    return np.where(saturated, UNKNOWN, counts.clip(0, UNKNOWN)).astype(np.uint16)
+    return np.where(saturated | np.isnan(adu), UNKNOWN, counts.clip(0, UNKNOWN)).astype(np.uint16)
 
 
 def lit(adu, adu_per_photon, lit_photons=0.7):

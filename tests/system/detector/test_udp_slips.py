@@ -120,7 +120,7 @@ def test_by_counters_alone_a_module_that_slips_is_kept_apart(rig, modules, rate_
     hall.cli("verify", folder).ok()
     fetched = trainline.open_run(folder)
     assert fetched.out_of_step_modules(train) == fetched.missing_modules(train) == (0,)
-    assert not fetched.frames(train, [0]).any()
+    assert (fetched.frames(train, [0]) == 65535).all()
     assert fetched.frames(train, [0], out_of_step=True)[0, 0, 0, 0] == missed + 1
     with h5py.File(next(folder.glob("*DA02*"))) as file:
         assert file["OUT_OF_STEP/frameNumber"][0] == FRAMES * missed + 1

@@ -18,6 +18,6 @@ def test_a_missing_modules_counts_are_unknown(rig, tmp_path):
     frames = counts.frames(train)
     assert frames.shape == (4, 3, 64, 64) and (frames[:, 1] == 65535).all()
     assert (frames[:, ::2] == counts.frames(train, modules=[0, 2])).all()
-    assert not trainline.open_run(run.fetch(tmp_path / "adu")).frames(train)[:, 1].any()
+    assert (trainline.open_run(run.fetch(tmp_path / "adu")).frames(train)[:, 1] == -32768).all()
     alone = trainline.open_run(run.fetch(tmp_path / "alone", modules=[1], as_photons=True))
     assert np.array_equal(alone.frames(train), frames[:, 1:2])

@@ -74,7 +74,7 @@ def test_rounding_to_whole_adu_changes_only_counts_that_were_in_doubt(rig, tmp_p
     for index, train in enumerate(science.true_frames(hall, run)):
         exact = reference.textbook_photons(train, dark, gain, bad, ADU_PER_PHOTON)
         # The offset and the product are each off by up to 0.6 ADU, and so is the common mode.
-        off_by = np.abs(counts[:, index] - np.nan_to_num(exact).clip(0))
+        off_by = np.abs(counts[:, index] - np.nan_to_num(exact, nan=reference.UNKNOWN).clip(0))
         assert off_by.max() <= 0.5 + 2.4 / ADU_PER_PHOTON
 
 
@@ -86,7 +86,8 @@ def test_values_that_do_not_fit_are_counted(rig, tmp_path, processing):
         with h5py.File(tmp_path / f"in{module}.h5", "w") as file:
             file["data"] = blocks[:, module].reshape(-1, 70, 66)
     sizes = {"modules": 2, "frames": 3, "rows": 70, "cols": 66}
-    hall = science.start(rig, replay_file=f"{tmp_path}/in{{module}}.h5", **sizes)
+    toml = "[processing]\nceiling_adu = 65535\n"
+    hall = science.start(rig, toml, replay_file=f"{tmp_path}/in{{module}}.h5", **sizes)
     science.record(hall, 7, "--dark")
     constants = reference.calibrate(blocks)
     run = science.record(hall, 7, "--processing", processing)

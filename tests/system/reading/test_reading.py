@@ -113,6 +113,18 @@ def test_the_reader_gives_what_h5py_does_and_photons_as_a_run_stores_them(rig, t
         reader.frames(reader.trains[0])
 
 
+def test_a_missing_module_is_never_dark(rig, tmp_path):
+    hall = science.start(rig, dark=True, modules=2)
+    faults.kill(hall, "frontend-1")
+    for processing, unknown in {"raw": 65535, "offset": -32768, "photons": 65535}.items():
+        run = hall.record_when_ready("--trains", 1, "--processing", processing)
+        run.wait()
+        for name, options in {"all": [], "lacking": ["--modules", 1]}.items():
+            hall.cli("fetch", run.run, folder := tmp_path / processing / name, *options).ok()
+            frames = trainline.open_run(folder).frames(run.first)
+            assert frames.size > 0 and np.all(frames[:, -1] == unknown), (processing, name)
+
+
 def test_a_choice_is_fetched_checked_without_the_hall_and_mended(rig, tmp_path):
     hall = science.start(rig, dark=True)
     run = science.record(hall, 24)

@@ -140,7 +140,7 @@ def test_a_train_that_lacks_all_chosen_modules_keeps_its_frames(rig, tmp_path):
     run = run_without_module_0(rig)
     fetched = trainline.open_run(run.fetch(tmp_path / "out", modules=[0]))
     train = fetched.trains[0]
-    assert np.array_equal(fetched.frames(train), np.zeros((3, 1, 64, 64)))
+    assert np.array_equal(fetched.frames(train), np.full((3, 1, 64, 64), -32768))
     assert np.isnan(fetched.frames(train, calibrated=True)).sum() == 3 * 64 * 64
     assert (fetched.pulses(train), fetched.positions(train)) == ((4, 8, 12), (0, 1, 2))
     with pytest.raises(trainline.Invalid, match="cells are unknown"):

@@ -135,7 +135,7 @@ TEST(Corrector, CountsGoodPixelsAtTheCeilingInEveryMode) {
       Pixels photons(count);
       EXPECT_EQ(corrector(Processing::photons).correct(bytes, 0, {}, photons).clipped, it.clipped);
       EXPECT_EQ(photons[600], it.clipped == 0 ? std::lrint((it.highest - 5000) / 66.0) : 65535);
-      EXPECT_EQ(photons[7], 0);
+      EXPECT_EQ(photons[7], kUnknownCount);
     }
   }
 }

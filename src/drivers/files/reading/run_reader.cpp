@@ -211,11 +211,12 @@ void RunReader::read_stored(const Train& train, std::span<std::uint16_t> out, un
          is_large && !marks ? planes.join_past_cache(place) : planes.join(place);
          if (marks) calibrators[slot]->mark_masked(chunk, place);
        });
-  if (!marks) return;
+  const std::uint16_t unknown =
+      processing_ == Processing::offset ? static_cast<std::uint16_t>(kMaskedPixel) : kUnknownCount;
   const std::size_t words = planes_ * rows_ * cols_;
   for (std::size_t image = 0; image * words < out.size(); ++image) {
     if (train.modules[image % train.modules.size()].record) continue;
-    std::ranges::fill(out.subspan(image * words, words), kUnknownCount);
+    std::ranges::fill(out.subspan(image * words, words), unknown);
   }
 }
 
@@ -225,10 +226,10 @@ void RunReader::read_photons(const Train& train, std::span<float> out, unsigned 
         "run {} was recorded without constants, so it cannot be calibrated", raw(index_.run)));
   }
   if (gains_misfit_) {
-    throw std::invalid_argument(
-        fmt::format("the gains of run {} are for another wavelength, or it has none, so it cannot "
-                    "be calibrated",
-                    raw(index_.run)));
+    throw std::invalid_argument(fmt::format(
+        "run {} began with no gains, or those of another wavelength, so it cannot be calibrated; "
+        "`fetch --as photons` says what is missing",
+        raw(index_.run)));
   }
   const std::vector<const Calibrator*> calibrators = calibrators_of(train);
   read(train, out, threads,

@@ -316,6 +316,10 @@ Corrector::Corrector(const Shape& shape, unsigned module, Bytes constants, Proce
   if (!plan_.stage_maps && stored != Processing::photons && !plan_.common_mode) {
     plan_.unit_gains = unit_gains_in(pixel_maps_in(shape, plan_.constants).gain);
   }
+  const std::span gain = pixel_maps_in(shape, plan_.constants).gain;
+  for (std::uint32_t pixel = 0; !plan_.stage_maps && pixel < gain.size(); ++pixel) {
+    if (gain[pixel] == 0) bad_pixels_.push_back(pixel);
+  }
   // A region may date from a larger detector.
   for (Region& region : plan_.regions) {
     if (region.module != module || !region.fits(shape)) region = {};
@@ -421,8 +425,12 @@ FrameSums Corrector::correct_one_stage(std::span<const std::byte> frame, unsigne
       !plan_.common_mode) {
     if (const auto sums = sum_light_of_frame(task)) return *sums;
   }
-  if (path_ == SimdPath::avx512) return correct_with_avx512(task);
-  return path_ == SimdPath::avx2 ? correct_with_avx2(task) : correct_portably(task);
+  const FrameSums sums = path_ == SimdPath::avx512 ? correct_with_avx512(task)
+                         : path_ == SimdPath::avx2 ? correct_with_avx2(task)
+                                                   : correct_portably(task);
+  if (photons.empty()) return sums;
+  for (const std::uint32_t pixel : bad_pixels_) photons[pixel] = kUnknownCount;
+  return sums;
 }
 
 }  // namespace trainline

@@ -73,6 +73,7 @@ class Corrector {
                                             std::span<std::uint16_t> photons) const;
 
   Plan plan_;
+  std::vector<std::uint32_t> bad_pixels_;  // Of constants without stage maps.
   SimdPath path_;
 };
 
