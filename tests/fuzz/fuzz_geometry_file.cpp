@@ -22,6 +22,11 @@ m0/corner_x = 1.5
 m0/corner_y = -2
 m0/coffset = 0.001
 bad_stop/panel = m0
+bad_stop/min_fs = 1
+bad_stop/max_fs = 3
+bad_stop/min_ss = 60
+bad_stop/max_ss = 70
+m0/mask_edge_pixels = 1
 )"};
 }
 

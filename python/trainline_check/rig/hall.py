@@ -100,6 +100,10 @@ class Hall:
         dark.wait()
         return dark
 
+    def state_thresholds(self) -> None:
+        """Those of the synthetic detector, which no other has unasked."""
+        self.cli("tune", "--lit", 0.7, "--hit", 1.3, "--spots", 16).ok()
+
     def stored_files(self, run: int, without: Iterable[str] = ()) -> list[Path]:
         """The run's sealed files, where they lie on the storage nodes."""
         nodes = set(self.spec.nodes("storage")) - set(without)

@@ -1,6 +1,7 @@
 """A hall's configuration, and the TOML file that says it."""
 
 import json
+import re
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -23,6 +24,7 @@ class HallSpec:
     extra_toml: str = ""
     bright: bool = False  # Synthetic frames that shrink as little as measured ones do.
     detector_keys: Mapping[str, object] = field(default_factory=dict)  # More keys for [detector].
+    states_keys: bool = True  # Fill in the keys that a real detector has no default for.
 
     def nodes(self, *roles: str) -> list[str]:
         """The data-path and control nodes, or those with these roles."""
@@ -57,8 +59,33 @@ class HallSpec:
         if self.replay_file:
             detector |= {"source": "replay", "replay_file": self.replay_file}
         detector |= self.detector_keys
+        toml = self.extra_toml
+        if self.states_keys and detector.get("source", "synthetic") != "synthetic":
+            toml = _state_keys(detector, toml)
         tables = [_table("hall", hall), _table("hosts", self.hosts), _table("detector", detector)]
-        file.write_text("\n".join([*tables, self.extra_toml]), encoding="utf-8")
+        file.write_text("\n".join([*tables, toml]), encoding="utf-8")
+
+
+def _state_keys(detector: dict[str, object], toml: str) -> str:
+    """A detector with no gain stages is like the synthetic one, where nothing else is said."""
+    if detector["source"] != "udp":
+        detector.setdefault("gain_stages", "none")
+    stages = detector.get("gain_stages", "jungfrau")
+    if stages == "none":
+        toml = _with_keys(toml, "processing", adu_per_photon=66, ceiling_adu=16383)
+    if "[geometry]" in toml and stages != "jungfrau" and not re.search(r"(?m)^file\b", toml):
+        toml = _with_keys(toml, "geometry", orientation="euxfel")
+        if detector["cols"] != 1024:
+            toml = _with_keys(toml, "geometry", pixel_mm=0.2)
+    return toml
+
+
+def _with_keys(toml: str, name: str, **keys: object) -> str:
+    lacking = {key: value for key, value in keys.items() if not re.search(rf"(?m)^{key}\b", toml)}
+    if not lacking:
+        return toml
+    table, heading = _table(name, lacking), f"[{name}]\n"
+    return toml.replace(heading, table, 1) if heading in toml else f"{toml}\n{table}"
 
 
 def _table(name: str, keys: Mapping[str, object]) -> str:

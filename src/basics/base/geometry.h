@@ -28,6 +28,18 @@ struct ChipPlace {
   bool operator==(const ChipPlace&) const = default;
 };
 
+// A rectangle of one module's pixels.
+struct PixelArea {
+  std::uint32_t module = 0, row = 0, col = 0, rows = 0, cols = 0;
+  bool operator==(const PixelArea&) const = default;
+};
+
+// The pixels whose middles lie within these bounds, in the units and axes of ModulePlace.
+struct Shadow {
+  double min_x = 0, max_x = 0, min_y = 0, max_y = 0;
+  bool operator==(const Shadow&) const = default;
+};
+
 // How a module is divided into chips (panels.h). Stored: add only at the end.
 enum class Sensor : std::uint8_t { flat, jungfrau, agipd };
 
@@ -39,9 +51,12 @@ struct Geometry {
   double sensor_mm = 0;  // The thickness of the silicon.
   std::vector<ModulePlace> modules;
   Sensor sensor = Sensor::flat;
-  bool is_stacked = false;       // `modules` are in the default layout, and were not given.
-  std::string file;              // A CrystFEL geometry file, or empty.
-  std::vector<ChipPlace> chips;  // Once that is read. They take the place of `modules`.
+  bool is_stacked = false;           // `modules` are in the default layout, and were not given.
+  std::string file;                  // A CrystFEL geometry file, or empty.
+  std::vector<ChipPlace> chips;      // Once that is read. They take the place of `modules`.
+  std::vector<PixelArea> bad_areas;  // These two are the file's bad regions and unused panels.
+  std::vector<Shadow> shadows;
+  bool is_pixel_unstated = false;  // `pixel_mm` is a default that may not fit the detector.
   bool operator==(const Geometry&) const = default;
 };
 

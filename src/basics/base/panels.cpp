@@ -123,6 +123,33 @@ std::vector<Panel> panels_of(const Geometry& geometry, const Shape& shape) {
   return panels;
 }
 
+std::vector<bool> pixels_left_out(const Geometry& geometry, const Shape& shape) {
+  std::vector<bool> left_out(shape.modules * shape.frame_pixels());
+  const auto leave_out = [&](std::size_t module, std::size_t row, std::size_t col) {
+    left_out.at((module * shape.rows + row) * shape.cols + col) = true;
+  };
+  for (const PixelArea& area : geometry.bad_areas) {
+    for (std::size_t at = 0; at < std::size_t{area.rows} * area.cols; ++at) {
+      leave_out(area.module, area.row + at / area.cols, area.col + at % area.cols);
+    }
+  }
+  for (const Panel& panel : panels_of(geometry, shape)) {
+    for (std::uint32_t row = 0; row < panel.area.rows; ++row) {
+      for (std::uint32_t col = 0; col < panel.area.cols; ++col) {
+        const Panel::Vector middle = panel.at(row + 0.5, col + 0.5);
+        const auto covers = [&](const Shadow& it) {
+          return it.min_x <= middle[0] && middle[0] <= it.max_x && it.min_y <= middle[1] &&
+                 middle[1] <= it.max_y;
+        };
+        if (std::ranges::any_of(geometry.shadows, covers)) {
+          leave_out(panel.module, panel.area.row + row, panel.area.col + col);
+        }
+      }
+    }
+  }
+  return left_out;
+}
+
 bool is_oriented(const Geometry& geometry) {
   return std::ranges::all_of(geometry.modules, &ModulePlace::is_oriented);
 }
@@ -133,6 +160,15 @@ Geometry oriented_like(Geometry geometry, const Geometry& stated, const Shape& s
     geometry.is_stacked = stated.is_stacked;
     geometry.file = stated.file;
     geometry.chips = stated.chips;
+    geometry.bad_areas = stated.bad_areas;
+    geometry.shadows = stated.shadows;
+    // A file's offsets may be a part of its own distance, which is not the run's.
+    if (stated.distance_mm == geometry.distance_mm) return geometry;
+    double sum = 0;
+    for (const ChipPlace& chip : stated.chips) sum += chip.corner[2];
+    for (ChipPlace& chip : geometry.chips) {
+      chip.corner[2] -= static_cast<float>(sum / static_cast<double>(stated.chips.size()));
+    }
     return geometry;
   }
   for (const Panel& panel : panels_of(stated, shape)) {

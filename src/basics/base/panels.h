@@ -43,6 +43,9 @@ struct Panel {
 // Module by module. Throws std::runtime_error if the geometry is another detector's.
 std::vector<Panel> panels_of(const Geometry& geometry, const Shape& shape);
 
+// For each pixel of all modules, whether the geometry's bad areas or shadows have it.
+std::vector<bool> pixels_left_out(const Geometry& geometry, const Shape& shape);
+
 bool is_oriented(const Geometry& geometry);
 // Fills in what `geometry` leaves open from `stated`, which is oriented and of the same detector.
 Geometry oriented_like(Geometry geometry, const Geometry& stated, const Shape& shape);

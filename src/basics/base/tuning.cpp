@@ -1,6 +1,6 @@
 #include "base/tuning.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
@@ -39,6 +39,14 @@ const Tuning& tuning_at(std::span<const Tuning> tunings, TrainId train) {
   static const Tuning initial;
   const auto later = std::ranges::upper_bound(tunings, train, {}, &Tuning::from);
   return later == tunings.begin() ? initial : *std::prev(later);
+}
+
+std::string Unstated::keys() const {
+  std::vector<std::string_view> names;
+  if (gain_stages) names.emplace_back("detector.gain_stages");
+  if (gain) names.emplace_back("processing.adu_per_photon");
+  if (ceiling) names.emplace_back("processing.ceiling_adu");
+  return fmt::to_string(fmt::join(names, ", "));
 }
 
 std::string_view stage_state_name(StageResult::State state) {

@@ -43,6 +43,14 @@ struct Tuning {
   double hit_percent = 1.3;  // A frame is a hit if more of its pixels than this are lit.
   std::vector<Region> regions;
   SpotTuning spots;
+  // The thresholds that somebody has given for a real detector.
+  struct Stated {
+    bool lit_photons = false;
+    bool hit_percent = false;
+    bool min_spots = false;
+    bool operator==(const Stated&) const = default;
+  };
+  Stated stated;
 
   [[nodiscard]] bool is_hit(std::uint32_t lit, std::size_t pixels) const {
     return 100.0 * lit > hit_percent * static_cast<double>(pixels);
@@ -86,6 +94,17 @@ struct Conversion {
   // `adu_per_photon` follow the wavelength. Otherwise 0.
   double nominal_adu_per_photon = 0;
   bool operator==(const Conversion&) const = default;
+};
+
+// What nobody has said of a real detector, so that a default stands in for it.
+struct Unstated {
+  bool gain_stages = false;
+  bool gain = false;
+  bool ceiling = false;
+
+  // Such as "detector.gain_stages, processing.ceiling_adu". Empty if all is stated.
+  [[nodiscard]] std::string keys() const;
+  bool operator==(const Unstated&) const = default;
 };
 
 // What a user's processing stage made of one train.

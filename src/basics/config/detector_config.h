@@ -51,6 +51,7 @@ struct DetectorConfig {
   enum class Scene : std::uint8_t { sparse, bright, noise, crystals };
   std::string name{kDefaultDetectorName};
   Shape shape;
+  bool are_stages_unstated = false;  // Neither the file nor the source tells `shape.gain_stages`.
   Beat beat;
   Duration buffer = 2s;
   Source source = Source::synthetic;
@@ -69,7 +70,7 @@ struct DetectorConfig {
   std::filesystem::path plugin;  // Absolute once loaded.
   std::string plugin_options_json = "{}";
 
-  bool trust_frame_counter = false;  // Every `frames_per_train` frames are a train, unchecked.
+  bool trust_frame_counter = false;  // A sender needs no timestamps.
   // How far two modules' clocks may differ on the time between two triggers.
   Duration timestamp_tolerance = 25us;
   double clock_tolerance = 200e-6;  // As a share of that time, on top.

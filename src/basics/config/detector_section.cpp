@@ -126,8 +126,10 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
   // UDP packets are a JUNGFRAU's.
   const GainStages usual =
       detector.source == DetectorConfig::Source::udp ? GainStages::jungfrau : GainStages::none;
-  shape.gain_stages = static_cast<GainStages>(
-      section.choice("gain_stages", {"none", "jungfrau", "agipd"}).value_or(raw(usual)));
+  const auto stages = section.choice("gain_stages", {"none", "jungfrau", "agipd"});
+  shape.gain_stages = static_cast<GainStages>(stages.value_or(raw(usual)));
+  detector.are_stages_unstated = !stages && (detector.source == DetectorConfig::Source::replay ||
+                                             detector.source == DetectorConfig::Source::plugin);
   section.read("modules", shape.modules, 1, kMaxModules);
   section.read("frames_per_train", shape.frames, 1, 2700);
   section.read("rows", shape.rows, 1, 65535);

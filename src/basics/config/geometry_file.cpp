@@ -17,7 +17,8 @@
 #include "config/spelling.h"
 
 // The format is described in CrystFEL's manual page crystfel_geometry(5). Only the keys that place
-// pixels are read. A line that might be meant to place some, and would have no effect, is refused.
+// or mask pixels are read. A line that might be meant to do so, and would have no effect, is
+// refused.
 namespace trainline {
 namespace {
 
@@ -29,15 +30,17 @@ constexpr double kMostDistortion = 0.02;
 constexpr std::array<std::string_view, 11> kPlacingKeys{"min_fs",   "max_fs",   "min_ss", "max_ss",
                                                         "corner_x", "corner_y", "fs",     "ss",
                                                         "res",      "clen",     "coffset"};
+constexpr std::array<std::string_view, 2> kMaskingKeys{"no_index", "mask_edge_pixels"};
+constexpr std::size_t kMostBadAreas = 4096;  // Each run's record in the catalog has them.
 // These move panels by what the data files say, or along another axis than the beam.
 constexpr std::array<std::string_view, 4> kUnusableKeys{"detector_shift_x", "detector_shift_y",
                                                         "rail_direction", "clen_for_centering"};
 // How CrystFEL's other keys begin. They describe the beam, the data, masks and groups.
-constexpr std::array<std::string_view, 15> kOtherKeys{
+constexpr std::array<std::string_view, 14> kOtherKeys{
     "wavelength", "photon_energy",  "electron_voltage", "bandwidth",
     "data",       "adu_per_",       "max_adu",          "flag_",
-    "mask",       "saturation_map", "no_index",         "badrow_direction",
-    "peak_",      "group_",         "rigid_group"};
+    "mask",       "saturation_map", "badrow_direction", "peak_",
+    "group_",     "rigid_group"};
 
 struct Value {
   std::string text;  // Without blanks.
@@ -127,8 +130,11 @@ class Panels {
   void add(const std::string& key, const Value& value) {
     const std::size_t slash = key.find('/');
     if (slash == std::string::npos) return add_default(key, value);
-    if (key.starts_with("bad")) return;
     const std::string name = key.substr(0, slash), field = key.substr(slash + 1);
+    if (key.starts_with("bad")) {
+      bad_regions_.try_emplace(name, Keys{file_, name, {}}).first->second.values[field] = value;
+      return;
+    }
     const auto [panel, is_new] = panels_.try_emplace(name);
     if (is_new) {
       panel->second = {file_, name, defaults_};
@@ -156,6 +162,8 @@ class Panels {
     return found;
   }
 
+  [[nodiscard]] auto bad_regions() const { return bad_regions_ | std::views::values; }
+
   void refuse_idle_lines() const {
     if (!idle_.empty()) fail(idle_.begin()->first, idle_.begin()->second);
   }
@@ -177,6 +185,12 @@ class Panels {
   [[nodiscard]] bool places_pixels(const std::string& key, const std::string& field,
                                    const Value& value) const {
     if (std::ranges::count(kPlacingKeys, field) != 0) return true;
+    if (std::ranges::count(kMaskingKeys, field) != 0) return true;
+    if (field.starts_with("mask") && field.ends_with("_file")) {
+      fail(value.line, key +
+                           " would mask nothing; give that mask to `trainline constants import`, "
+                           "and remove this line");
+    }
     if (field.size() == 4 && field.starts_with("dim")) return true;
     if (std::ranges::count(kUnusableKeys, field) != 0) {
       fail(value.line, key + " cannot be used; move the panels' corners instead");
@@ -192,6 +206,7 @@ class Panels {
   std::map<std::string, Value> defaults_;
   std::map<std::string, Value> own_;  // The first line of each PANEL/KEY.
   std::map<std::string, Keys> panels_;
+  std::map<std::string, Keys> bad_regions_;
   std::map<std::size_t, std::string> idle_;  // By line, why it has had no effect so far.
 };
 
@@ -267,6 +282,76 @@ Panel place_of(const Keys& keys, const Geometry& geometry, double configured_mm)
   return panel;
 }
 
+// Pixels as the file numbers them. The ends are inclusive.
+struct Box {
+  double min_ss = 0, max_ss = 0, min_fs = 0, max_fs = 0;
+};
+
+Box box_of(const Keys& keys) {
+  return {keys.number("min_ss"), keys.number("max_ss"), keys.number("min_fs"),
+          keys.number("max_fs")};
+}
+
+bool is_shadow(const Keys& region) {
+  return std::ranges::any_of(region.values | std::views::keys, [](const std::string& key) {
+    return key.ends_with("_x") || key.ends_with("_y");
+  });
+}
+
+// Some may reach beyond the panel.
+std::vector<Box> bad_boxes_of(const Keys& panel, const Panels& lines) {
+  const Box all = box_of(panel);
+  std::vector<Box> boxes;
+  if (panel.values.contains("no_index") && panel.text("no_index") != "false" &&
+      (panel.text("no_index") == "true" || panel.number("no_index") != 0)) {
+    return {all};
+  }
+  if (panel.values.contains("mask_edge_pixels")) {
+    const double inward = panel.number("mask_edge_pixels") - 1;
+    boxes = {{all.min_ss, all.min_ss + inward, all.min_fs, all.max_fs},
+             {all.max_ss - inward, all.max_ss, all.min_fs, all.max_fs},
+             {all.min_ss, all.max_ss, all.min_fs, all.min_fs + inward},
+             {all.min_ss, all.max_ss, all.max_fs - inward, all.max_fs}};
+  }
+  for (const Keys& region : lines.bad_regions()) {
+    if (is_shadow(region)) continue;
+    if (!region.values.contains("panel") || region.text("panel") == panel.panel) {
+      boxes.push_back(box_of(region));
+    }
+  }
+  return boxes;
+}
+
+// The file has the chip's first pixel at `ss` and `fs`.
+void add_bad_areas(const std::vector<Box>& boxes, unsigned module, const ChipArea& chip, double ss,
+                   double fs, Geometry& geometry) {
+  const auto within = [](double at, std::uint32_t size) {
+    return static_cast<std::uint32_t>(std::clamp<double>(at, 0, size));
+  };
+  for (const Box& box : boxes) {
+    const std::uint32_t top = within(box.min_ss - ss, chip.rows);
+    const std::uint32_t bottom = within(box.max_ss - ss + 1, chip.rows);
+    const std::uint32_t left = within(box.min_fs - fs, chip.cols);
+    const std::uint32_t right = within(box.max_fs - fs + 1, chip.cols);
+    if (top >= bottom || left >= right) continue;
+    geometry.bad_areas.push_back(
+        {module, chip.row + top, chip.col + left, bottom - top, right - left});
+  }
+}
+
+void add_shadows(const Panels& lines, const std::vector<Keys>& panels, Geometry& geometry) {
+  const double scale = 1000 / panels.front().number("res") / geometry.pixel_mm;
+  for (const Keys& region : lines.bad_regions()) {
+    if (is_shadow(region)) {
+      geometry.shadows.push_back({scale * region.number("min_x"), scale * region.number("max_x"),
+                                  scale * region.number("min_y"), scale * region.number("max_y")});
+    } else if (region.values.contains("panel") &&
+               std::ranges::count(panels, region.text("panel"), &Keys::panel) == 0) {
+      region.fail("panel", "names no panel");
+    }
+  }
+}
+
 std::array<float, 3> narrowed(const Panel::Vector& v) {
   return {static_cast<float>(v[0]), static_cast<float>(v[1]), static_cast<float>(v[2])};
 }
@@ -284,6 +369,8 @@ Geometry read_crystfel_geometry(std::istream& text, Geometry geometry, const Sha
   const double whole_cols = chips.back().cols_away + chips.back().cols;
 
   std::map<std::size_t, ChipPlace> placed;
+  geometry.bad_areas.clear();
+  geometry.shadows.clear();
   for (const Keys& keys : panels) {
     const double first_row = keys.number("min_ss"), col = keys.number("min_fs");
     const double rows = keys.number("max_ss") - first_row + 1;
@@ -297,6 +384,7 @@ Geometry read_crystfel_geometry(std::istream& text, Geometry geometry, const Sha
                                       module, shape.modules));
     }
     const Panel panel = place_of(keys, geometry, configured_mm);
+    const std::vector<Box> bad = bad_boxes_of(keys, lines);
     const std::size_t before = placed.size();
     for (std::size_t index = 0; index < chips.size(); ++index) {
       const ChipArea& chip = chips[index];
@@ -309,6 +397,9 @@ Geometry read_crystfel_geometry(std::istream& text, Geometry geometry, const Sha
       if (!placed.emplace(static_cast<std::size_t>(module) * chips.size() + index, place).second) {
         keys.fail("min_ss", "another panel has the same pixels");
       }
+      add_bad_areas(bad, static_cast<unsigned>(module), chip,
+                    first_row + (is_chip ? 0 : chip.rows_away),
+                    col + (is_chip ? 0 : chip.cols_away), geometry);
     }
     if (placed.size() == before) {
       keys.fail(
@@ -326,6 +417,12 @@ Geometry read_crystfel_geometry(std::istream& text, Geometry geometry, const Sha
                                     geometry.file, index / chips.size(), chip.row, chip.col));
     }
     geometry.chips.push_back(placed.at(index));
+  }
+  add_shadows(lines, panels, geometry);
+  if (geometry.bad_areas.size() + geometry.shadows.size() > kMostBadAreas) {
+    throw ConfigError(fmt::format(
+        "{}: masks over {} rectangles of chips; use `trainline constants import` for such a mask",
+        geometry.file, kMostBadAreas));
   }
   lines.refuse_idle_lines();
   return geometry;

@@ -47,8 +47,10 @@ std::optional<Geometry> read_geometry(Section& section, const std::filesystem::p
   const std::optional<std::size_t> chips = section.choice("chips", {"none", "jungfrau", "agipd"});
   const Sensor sensor = chips ? static_cast<Sensor>(*chips) : usual_sensor(shape, detector.name);
   const bool is_jungfrau = sensor == Sensor::jungfrau || shape.gain_stages == GainStages::jungfrau;
+  const bool is_real = detector.source != DetectorConfig::Source::synthetic;
+  const std::optional<double> pixel = section.number("pixel_mm", 0.001, 100);
   Geometry geometry{
-      .pixel_mm = section.number("pixel_mm", 0.001, 100).value_or(is_jungfrau ? 0.075 : 0.2),
+      .pixel_mm = pixel.value_or(is_jungfrau ? 0.075 : 0.2),
       .sensor_mm = section.number("sensor_mm", 0.001, 100).value_or(is_jungfrau ? 0.32 : 0.5),
       .sensor = sensor};
   const std::optional<double> distance = section.number("distance_mm", 1, 1e6);
@@ -72,8 +74,12 @@ std::optional<Geometry> read_geometry(Section& section, const std::filesystem::p
     return geometry;
   }
 
+  // A name that has AGIPD in it may be only the default one.
+  const bool is_agipd =
+      shape.gain_stages == GainStages::agipd || (chips && sensor == Sensor::agipd);
+  geometry.is_pixel_unstated = is_real && !pixel && !is_jungfrau && !is_agipd;
   std::optional<bool> flip;
-  if (orientation || !is_jungfrau) flip = orientation == 1;
+  if (orientation || (!is_real && !is_jungfrau)) flip = orientation == 1;
   if (!places.empty() && places.size() != shape.modules) {
     section.fail("modules", fmt::format("there are {} of these tables, but {} modules",
                                         places.size(), shape.modules));

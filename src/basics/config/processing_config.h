@@ -18,6 +18,7 @@ struct StageConfig {
 
 struct ProcessingConfig {
   Conversion conversion;
+  Unstated unstated;
   // Its ADU a photon are a real detector's default, and a run's wavelength replaces them.
   bool follows_wavelength = false;
   std::filesystem::path gain_file;  // Absolute once loaded. Empty: every gain is 1.

@@ -21,15 +21,15 @@ constexpr std::uint16_t kJungfrauCeilingAdu = 16383;
 void read_processing(Section& section, const fs::path& folder, Config& config) {
   ProcessingConfig& processing = config.processing;
   Conversion& conversion = processing.conversion;
+  const bool is_real = config.detector.source != DetectorConfig::Source::synthetic;
+  const bool has_stages = config.detector.shape.stages() > 1;
   if (config.detector.shape.gain_stages == GainStages::jungfrau) {
-    if (config.detector.source != DetectorConfig::Source::synthetic)
-      conversion.adu_per_photon = kJungfrauAduPerPhoton;
+    if (is_real) conversion.adu_per_photon = kJungfrauAduPerPhoton;
     conversion.common_mode = false;
   }
   const std::optional<double> adu_per_photon = section.number("adu_per_photon", 1, 32767);
   conversion.adu_per_photon = adu_per_photon.value_or(conversion.adu_per_photon);
-  processing.follows_wavelength = !adu_per_photon && config.detector.shape.stages() > 1 &&
-                                  config.detector.source != DetectorConfig::Source::synthetic;
+  processing.follows_wavelength = is_real && !adu_per_photon && has_stages;
   conversion.common_mode = section.flag("common_mode").value_or(conversion.common_mode);
   // UDP packets come from a JUNGFRAU. If its gain stages are not decoded, the words of later stages
   // are above its 14-bit ceiling, and must not pass for the values of a 16-bit detector.
@@ -39,6 +39,10 @@ void read_processing(Section& section, const fs::path& folder, Config& config) {
   }
   conversion.ceiling_adu =
       section.whole("ceiling_adu", 1, UINT16_MAX).value_or(conversion.ceiling_adu);
+  // A JUNGFRAU and an AGIPD both have 14 bits.
+  processing.unstated = {.gain_stages = config.detector.are_stages_unstated,
+                         .gain = is_real && !adu_per_photon,
+                         .ceiling = is_real && !has_stages && conversion.ceiling_adu == 0};
   if (const auto file = section.path("gain_file")) {
     processing.gain_file = (folder / *file).lexically_normal();
   }

@@ -52,8 +52,10 @@ source = "synthetic"
 # replay_dataset = "/data"
 
 [processing]
-# The default suits the detector: 66, or 508 for a real JUNGFRAU.
+# A real detector needs these, and detector.gain_stages, to count photons or to drop frames.
+# Imported gains do for the first, and gain stages for the second.
 # adu_per_photon = 66
+# ceiling_adu = 16383
 # gain_file = "gain.h5"
 
 # A group of devices. The classes are "motor", "valve", "camera", "counter" and "detector".

@@ -179,7 +179,9 @@ void StreamWorker::begin(const Run& run, const Verdict& verdict) {
     return refuse("has no constants, so it cannot be calibrated; take a dark run first");
   }
   if (settings.gains_misfit) {
-    return refuse("has no gains for its wavelength, or no wavelength, so it cannot be calibrated");
+    return refuse(
+        "has no gains for its wavelength, or no wavelength or processing.adu_per_photon, so it "
+        "cannot be calibrated");
   }
 
   std::vector<NodeId> builders;

@@ -37,12 +37,9 @@ const ConstantsPart* gains_in_unit(const Run& dark, GainUnit unit) {
   return nullptr;
 }
 
-std::string why_gains_misfit(const Run& dark, const RunSettings& run) {
-  if (!run.geometry) {
-    return run.gains_misfit ? "it began with no geometry.wavelength_angstrom, which its gains need"
-                            : "";
-  }
-  const double wavelength = run.geometry->wavelength_angstrom;
+std::string why_wavelength_misfits(const Run& dark, const std::optional<Geometry>& geometry) {
+  if (!geometry) return {};
+  const double wavelength = geometry->wavelength_angstrom;
   for (unsigned module = 0; module < dark.constants.size(); ++module) {
     for (const ConstantsPart& part : dark.constants[module].parts) {
       if (part.unit != GainUnit::per_photon || part.wavelength_angstrom == 0 ||
@@ -55,6 +52,14 @@ std::string why_gains_misfit(const Run& dark, const RunSettings& run) {
     }
   }
   return {};
+}
+
+std::string why_gains_misfit(const Run& dark, const RunSettings& run) {
+  std::string why = why_wavelength_misfits(dark, run.geometry);
+  if (!why.empty() || !run.gains_misfit) return why;
+  return run.shape.stages() == 1
+             ? "it began with no processing.adu_per_photon or imported gains"
+             : "it began with no geometry.wavelength_angstrom, which its gains need";
 }
 
 std::vector<unsigned> cells_in_use(const RunSettings& run, const FramePattern& sent) {

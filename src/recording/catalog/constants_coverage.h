@@ -12,7 +12,10 @@ namespace trainline {
 // A gain of the dark run that is in this unit, or null.
 const ConstantsPart* gains_in_unit(const Run& dark, GainUnit unit);
 
-// Why some of the dark run's gains do not count photons of the run's wavelength. Empty if all do.
+// Why some of the dark run's gains do not count photons of this wavelength. Empty if all do.
+std::string why_wavelength_misfits(const Run& dark, const std::optional<Geometry>& geometry);
+
+// Why the run's values would not be photons, for that or any other cause. Empty if they would.
 std::string why_gains_misfit(const Run& dark, const RunSettings& run);
 
 // The cells that a train named, or else the run's, in rising order.

@@ -11,6 +11,7 @@ from trainline_check.rig.waiting import wait_for
 def test_a_tuning_that_cannot_reach_the_builders_is_refused_and_costs_no_hit(rig):
     spec = rig.spec(modules=1, builders=2)
     hall = rig.start(spec, apart=spec.nodes())
+    hall.state_thresholds()
     before = hall.cli("tune").one()
     run = hall.cli("run", "start", "--keep", "hits").one()["run"]
     others = spec.nodes("builder", "frontend", "storage")
@@ -50,6 +51,7 @@ def test_a_node_that_keeps_crashing_holds_up_no_verdict(rig):
 def test_a_tuning_just_before_a_cut_costs_none_of_its_hits(rig):
     spec = rig.spec(modules=1, builders=2)
     hall = rig.start(spec, apart=spec.nodes())
+    hall.state_thresholds()
     run = hall.record("--keep", "hits", seconds=8)
     run.await_trigger(run.first + 5)
     others = hall.spec.nodes("frontend", "builder", "storage")

@@ -111,6 +111,7 @@ def test_every_reader_gets_the_ids_and_the_right_cells_constants(rig, replaying,
             with h5py.File(folder / "calibration/offset.h5") as file:
                 assert np.array_equal(file["offset"][1][stored(data, 1, "offsetRow")[0]], dark[1])
 
+    hall.state_thresholds()
     run = science.record(hall, 1, "--keep", "hits", "--pulses", "1-4", "--cells", "0,5,3,2")
     hall.cli("fetch", run["run"], folder := tmp_path / "hits", "--as", "photons").ok()
     fetched, train = trainline.open_run(folder), run["first_train"]

@@ -83,7 +83,7 @@ def test_every_viewer_shows_values_from_all_over_the_16_bits(rig, tmp_path, mode
         with h5py.File(tmp_path / f"in{module}.h5", "w") as file:
             file["data"] = blocks[:, module].reshape(-1, 70, 66)
     sizes = {"modules": 2, "frames": 3, "rows": 70, "cols": 66}
-    toml = "[processing]\nadu_per_photon = 64.5"
+    toml = "[processing]\nadu_per_photon = 64.5\nceiling_adu = 65535"
     hall = science.start(rig, toml, replay_file=f"{tmp_path}/in{{module}}.h5", **sizes)
     expected, unit = blocks, "raw ADU"
     if mode != "no dark run":

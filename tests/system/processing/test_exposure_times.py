@@ -40,6 +40,7 @@ def test_frames_of_another_exposure_time_have_no_counts(rig, tmp_path, kind):
     for processing in ("photons", "offset"):
         refusal = detector.refusal("--processing", processing)
         assert "exposure time of 1000 us, and its pedestals are for 10 us" in refusal
+    detector.hall.state_thresholds()
     run = detector.record("--keep", "hits")
     assert (run["processing"], run["measured_frames"]) == ("raw", 0)
     assert "exposure time" in " ".join(run["warnings"])

@@ -15,7 +15,7 @@ def test_a_udp_detector_is_a_jungfrau_by_default(rig):
     for stage in (2, 1, 0):
         detector.dark(level(PEDESTALS[stage], stage, FORCED[stage]))
     detector.show(level(3000 + 2 * 508))
-    assert detector.counts() == {2}
+    assert detector.medians(detector.record(), "--as", "photons") == {2}
 
 
 def test_an_imported_mask_leaves_each_cell_its_offsets(rig):
@@ -53,6 +53,7 @@ def test_hits_are_kept_in_a_cell_that_the_mask_lacks(rig):
     mask = np.zeros((1, 4, SIDE, SIDE))
     gain = np.repeat(planes(500, -17.5, -1.4)[:, :, None], 16, axis=2)
     detector.take(pedestal=planes(*PEDESTALS), gain=gain, mask=mask)
+    detector.hall.state_thresholds()
     cells = detector.frames(detector.record("--keep", "hits"), key="cellId")
     assert set(cells.ravel()) == {15, 0, 1, 2}
 

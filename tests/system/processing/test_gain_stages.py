@@ -93,6 +93,7 @@ def test_imported_constants_apply_by_stage_and_cell(rig, tmp_path, kind):
 
     _, data = record_and_fetch(hall, tmp_path / "photons", "--processing", "photons")
     assert np.array_equal(first_train(data, 2), stages.counts(np.where(mask, np.nan, calibrated)))
+    hall.state_thresholds()
     _, data = record_and_fetch(hall, tmp_path / "hits", "--keep", "hits")
     assert first_train(data, 2, "cellId").tolist() == [[1, 2]] * 2
     np.testing.assert_allclose(

@@ -104,7 +104,8 @@ def test_a_jungfrau_has_no_geometry_until_its_orientation_is_stated(rig, tmp_pat
 def psi_style(geometry):
     """One panel for each module, in images that have the seams' pixels put in."""
     text = f"res = 13333.333\nclen = {DISTANCE_MM} mm\ndim0 = %\ndim1 = ss\ndim2 = fs\n"
-    text += "bad_stop/min_fs = 890\nbad_stop/panel = m0\n"
+    text += "bad_stop/min_fs = 890\nbad_stop/max_fs = 899\nbad_stop/panel = m0\n"
+    text += "bad_stop/min_ss = 250\nbad_stop/max_ss = 269\n"
     for module, (chip, *_) in enumerate(geometry.modules):
         x, y, z = chip.corner_pos
         keys = {"min_fs": 0.0, "max_fs": 1029.0, "min_ss": 514.0 * module}
@@ -146,6 +147,41 @@ def test_a_refined_geometry_is_given_back(rig, tmp_path):
 
     file.write_text(psi_style(refined))
     assert_places(new_master(hall, tmp_path / "psi"), refined, tmp_path)
+
+
+def test_what_a_refined_geometry_leaves_out_is_masked(rig, tmp_path):
+    geometry = STACKS["psi"]
+    hall = jungfrau(rig, 1, BEAM)
+    file = hall.cli.config.with_name("refined.geom")
+    reconfigure(hall, '[geometry]\nwavelength_angstrom = 1.3\nfile = "refined.geom"\n')
+    shadow = {"min_x": -30, "max_x": 10, "min_y": -20, "max_y": 40}
+    text = psi_style(geometry) + "".join(f"bad_beam/{it} = {shadow[it]}\n" for it in shadow)
+    file.write_text(text + "m1/mask_edge_pixels = 2\nm0/no_index = 0\n")
+
+    x, y, _ = np.moveaxis(geometry.get_pixel_positions() / geometry.pixel_size, -1, 0)
+    expected = (x > -30) & (x < 10) & (y > -20) & (y < 40)
+    expected[:, [255, 256]] = expected[:, :, [255, 256, 511, 512, 767, 768]] = True
+    expected[0, 250:268, 884:894] = True  # The file counts the seams' pixels.
+    expected[1, [0, 1, -2, -1]] = expected[1][:, [0, 1, -2, -1]] = True
+    assert np.array_equal(masked_in(new_master(hall, tmp_path / "a")), np.concatenate(expected))
+
+    file.write_text(text + "m1/no_index = true\n")
+    expected[1] = True
+    assert np.array_equal(masked_in(new_master(hall, tmp_path / "b")), np.concatenate(expected))
+
+    file.write_text(text + "m0/mask0_file = mask.h5\n")
+    refused = hall.cli("run", "start", "--trains", 1)
+    assert refused.code == 2 and "constants import" in refused.err
+
+
+def test_a_later_file_does_not_add_its_coffset_to_a_runs_distance(rig, tmp_path):
+    hall = jungfrau(rig, 1, BEAM)
+    run = science.record(hall, 1, "--processing", "photons")["run"]
+    text = psi_style(STACKS["psi"].offset((0, 0, 0.05)))
+    hall.cli.config.with_name("refined.geom").write_text(text.replace("200 mm", "150 mm"))
+    reconfigure(hall, '[geometry]\nwavelength_angstrom = 1.3\nfile = "refined.geom"\n')
+    places = places_in_master(master_of(hall, run, tmp_path / "run"))
+    assert np.allclose(places[..., 2], DISTANCE_MM / 1000)
 
 
 def test_an_agipd_has_a_panel_for_each_chip(rig, tmp_path):

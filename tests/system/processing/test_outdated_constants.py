@@ -102,7 +102,8 @@ def test_a_dark_run_that_was_given_up_gives_no_constants_even_when_all_nodes_are
     assert hall.cli("constants", "show").one()["dark_run"] == 1002
 
 
-def test_hits_are_kept_by_nominal_gains_with_no_wavelength(rig):
-    detector = Scenes(rig, level(4000))
+def test_hits_are_kept_by_a_stated_gain_with_no_wavelength(rig):
+    detector = Scenes(rig, level(4000), toml="[processing]\nadu_per_photon = 508")
+    detector.hall.state_thresholds()
     detector.take(pedestal=PEDESTAL)
     assert len(detector.frames(detector.record("--keep", "hits"))) > 0

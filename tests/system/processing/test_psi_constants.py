@@ -167,7 +167,8 @@ def test_darks_must_cover_every_stage_and_cell_and_each_part_is_renewed_alone(ri
     detector.pedestals[0, 7, 7] = 9000  # The darks find it bad.
     raw = detector.scene()
     frames = detector.by_module(raw, raw)
-    emulated = Emulated(rig, frames, geometry(2.0))
+    nominal = f"[processing]\nadu_per_photon = {41 * KEV_ANGSTROM / 2.0}\n"
+    emulated = Emulated(rig, frames, geometry(2.0) + nominal)
     hall = emulated.hall
 
     def take_dark(stage, *options):
@@ -199,6 +200,7 @@ def test_darks_must_cover_every_stage_and_cell_and_each_part_is_renewed_alone(ri
 
     emulated.play(frames, "--first-cell", 12)
     assert "no pedestals of stages 0, 1, 2 in cells 12-13" in refused_photons(hall)
+    hall.state_thresholds()
     run = science.record(hall, 1, "--keep", "hits")
     data = science.fetch(hall, run, tmp_path / "other_cells")
     assert list(result(data, "hits")) == [0] and len(stored(data, 0, "data")[0]) == 2
@@ -288,7 +290,7 @@ def test_constants_that_cannot_be_true_are_refused(rig, tmp_path):
     latest = hall.cli("constants", "import", tmp_path / "latest.h5")
     assert latest.code == 0 or 'without libver="latest"' in latest.err
     hall.cli("constants", "import", write(tmp_path / "p.h5", pedestal=pedestal)).ok()
-    assert "geometry.wavelength_angstrom or processing.adu_per_photon" in refused_photons(hall)
+    assert "processing.adu_per_photon" in refused_photons(hall)
     hall.cli.config.write_text(hall.cli.config.read_text() + "\n" + geometry(1.0))
     hall.cli("constants", "import", write(tmp_path / "g.h5", gain=gain)).ok()
     set_wavelength(hall, 1.0, 2.0)

@@ -264,6 +264,7 @@ def judged_by_a_hall(rig, tmp_path, frames, constants, **detector):
     )
     hall = rig.start(spec, dark=False)
     hall.cli("constants", "import", tmp_path / "constants.h5").ok()
+    hall.state_thresholds()
     return science.fetch(hall, science.record(hall, 1, "--keep", "spots"), tmp_path / "run")
 
 

@@ -29,6 +29,7 @@ def test_the_same_frames_are_kept_whatever_the_run_stores(rig, tmp_path, common_
     photons = random.poisson(np.reshape([0.1, 0.1, 0.006, 0.006], (4, 1, 1)), TRAIN)
     frames = random.normal(5000 + common_mode, 4, TRAIN) + ADU_PER_PHOTON * photons
     hall = replaying(rig, frames, pedestal=planes(5000))
+    hall.state_thresholds()
     for processing in ("raw", "offset", "photons"):
         run = science.record(hall, 1, "--processing", processing, "--keep", "hits")
         data = science.fetch(hall, run, tmp_path / processing)
@@ -51,6 +52,7 @@ def test_frames_that_no_constants_fit_do_not_lower_a_trains_results(rig, tmp_pat
     pedestal = np.full((1, 1, *TRAIN), 5000.0)
     pedestal[0, 0, 1] = np.nan
     hall = replaying(rig, np.full(TRAIN, 5000 + 5 * ADU_PER_PHOTON), pedestal=pedestal)
+    hall.state_thresholds()
     run = science.record(hall, 1, "--keep", "hits")
     data = science.fetch(hall, run, tmp_path / "run")
     assert (run["measured_frames"], run["hits"], len(stored(data, 0, "cellId")[0])) == (3, 3, 4)

@@ -199,7 +199,7 @@ def test_the_master_file_of_an_offset_run_has_the_gain_and_the_saturation(rig, t
     photons[0, :, 4, 4] = np.nan  # One mask serves all frames.
     saturated = (pedestal == pedestal.max()) | (pedestal == pedestal.min())
     raw[saturated], photons[saturated] = ceiling, np.nan
-    hall = stages.start(rig, "none", raw, 2, BEAM)
+    hall = stages.start(rig, "none", raw, 2, f"{BEAM}\n[processing]\nceiling_adu = {ceiling}\n")
     constants = {"pedestal": pedestal[:, None], "gain": np.full((1, 1, 16, 16), gain), "mask": mask}
     hall.cli("constants", "import", stages.write(tmp_path / "constants.h5", **constants)).ok()
     run = science.record(hall, 1, "--processing", "offset")["run"]
@@ -287,6 +287,7 @@ def test_the_jungfrau_class_has_each_frame_in_its_place(rig, tmp_path):
 
     file = stages.write(tmp_path / "constants.h5", **detector.constants())
     hall.cli("constants", "import", file).ok()
+    hall.state_thresholds()
     run = science.record(hall, 10, "--processing", "photons", "--keep", "hits")
     hits = JUNGFRAU(science.fetch(hall, run, tmp_path / "hits"), raw=False)
     kept = lit[np.array(hits.train_ids) % 5]

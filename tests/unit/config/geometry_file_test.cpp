@@ -94,7 +94,7 @@ TEST(GeometryFile, TakesRepeatsOverriddenDefaultsAndKeysThatPlaceNothing) {
        {kTwoChips + "res = 5000\na/corner_x = 0", "corner_x = 9\n" + kTwoChips,
         "; lines may end in CR\r" + kTwoChips, kTwoChips.substr(11) + "clen = 0.1",
         kTwoChips +
-            "photon_energy = 9300\nrigid_group_q0 = a,b\na/adu_per_eV = 1\nbadx/min_x = 0"}) {
+            "photon_energy = 9300\nrigid_group_q0 = a,b\na/adu_per_eV = 1\na/no_index = 0"}) {
     EXPECT_TRUE(read(text) == read(kTwoChips)) << text;
   }
 }

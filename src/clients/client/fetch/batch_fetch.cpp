@@ -4,6 +4,7 @@
 #include <regex>
 
 #include "client/fetch/fetch_plan.h"
+#include "client/fetch/later_keys.h"
 #include "files/layout/run_tables.h"
 #include "files/names.h"
 
@@ -28,7 +29,9 @@ void add_unlisted_masters(const fs::path& folder, RunId run, std::vector<FileSum
 
 RunSettings FetchContext::settings() const {
   RunSettings settings = session.run(run).settings;
-  if (manifest.selection.as_photons) settings.processing = Processing::photons;
+  if (!manifest.selection.as_photons) return settings;
+  settings = with_later_keys(std::move(settings), session.config());
+  settings.processing = Processing::photons;
   return settings;
 }
 

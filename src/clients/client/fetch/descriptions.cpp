@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/fetch/later_keys.h"
 #include "files/layout/constants_files.h"
 #include "files/layout/crystallography.h"
 #include "files/names.h"
@@ -31,7 +32,7 @@ bool FolderConstants::load(FetchContext& context) {
 
 bool Descriptions::write(FetchContext& context, FetchReport& report) {
   using Batch = Manifest::Batch;
-  const RunSettings settings = context.settings();
+  const RunSettings settings = with_later_keys(context.settings(), context.session.config());
   if (has_ended_ || !settings.geometry) return true;
   Batch batch{.kind = Batch::Kind::crystallography, .files = std::vector<FileSum>{}};
   if (const auto listed = context.manifest.all(batch.kind); !listed.empty())

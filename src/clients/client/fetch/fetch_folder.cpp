@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "catalog/constants_coverage.h"
+#include "client/fetch/later_keys.h"
 #include "client/runs/run_facts.h"
 #include "files/folders/constants_links.h"
 #include "files/layout/run_tables.h"
@@ -109,9 +110,20 @@ Manifest manifest_for(const Session& session, RunId id, const FetchOptions& opti
   }
   if (options.as_photons && settings.needs_constants() &&
       settings.processing != Processing::photons) {
+    const RunSettings counted = with_later_keys(settings, session.config());
+    if (const std::string keys = counted.unstated.keys(); !keys.empty()) {
+      refuse(
+          "the photons of run {} cannot be counted: it began without {}; state that in a "
+          "configuration with the run's [detector], and fetch again",
+          raw(id), keys);
+    }
     const std::string misfit =
-        why_gains_misfit(*session.catalog().find(settings.dark_run), settings);
+        why_gains_misfit(*session.catalog().find(settings.dark_run), counted);
     if (!misfit.empty()) refuse("the photons of run {} cannot be counted: {}", raw(id), misfit);
+    if (counted.conversion != settings.conversion) {
+      refuse("the photons of run {} cannot be counted: it began without {}", raw(id),
+             settings.unstated.keys());
+    }
   }
   if (options.as_photons && !settings.needs_constants()) {
     refuse("run {} was recorded without constants, so its photons cannot be counted", raw(id));
@@ -131,6 +143,14 @@ void require_same_fetch(const fs::path& folder, const Manifest& found, const Man
     refuse(
         "{} was fetched with another choice of trains, modules or photons; make the same "
         "choice, or choose another folder",
+        folder.string());
+  }
+  if (wanted.selection.as_photons &&
+      (found.conversion.adu_per_photon != wanted.conversion.adu_per_photon ||
+       found.conversion.ceiling_adu != wanted.conversion.ceiling_adu)) {
+    refuse(
+        "the photons in {} were counted with another processing.adu_per_photon or ceiling_adu; "
+        "choose another folder",
         folder.string());
   }
 }

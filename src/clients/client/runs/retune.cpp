@@ -20,7 +20,13 @@ constexpr Duration kSafeNotice = 1s;
 constexpr Duration kAskEvery = 20ms;
 constexpr Duration kWaitForBuilders = 5s;
 
-void apply(const RetuneRequest& request, const Shape& shape, Tuning& tuning) {
+void apply(const RetuneRequest& request, const DetectorConfig& detector, Tuning& tuning) {
+  const Shape& shape = detector.shape;
+  // What was tuned in a rehearsal says nothing about the real detector.
+  const bool is_real = detector.source != DetectorConfig::Source::synthetic;
+  if (request.lit_photons) tuning.stated.lit_photons = is_real;
+  if (request.hit_percent) tuning.stated.hit_percent = is_real;
+  if (request.min_spots) tuning.stated.min_spots = is_real;
   tuning.lit_photons = request.lit_photons.value_or(tuning.lit_photons);
   tuning.hit_percent = request.hit_percent.value_or(tuning.hit_percent);
   tuning.spots = {request.min_spots.value_or(tuning.spots.min_spots),
@@ -101,7 +107,7 @@ class Retuning {
     const TrainId earliest =
         beat.train_from(std::max(catalog.retunable_from(horizon_), passed + 1));
     made_ = catalog.newest_tuning();
-    apply(request_, detector.shape, made_);
+    apply(request_, detector, made_);
     ++made_.revision;
     made_.from =
         beat.train_from(request_.from.value_or(std::max(earliest, beat.train_at(now + kNotice))));

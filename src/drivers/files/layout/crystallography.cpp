@@ -117,6 +117,7 @@ ValueMeaning meaning_of_values(const FetchedRun& run, const Frames& frames,
                       .fill = kUnknownCount,
                       .mask = std::vector(shape.modules * shape.frame_pixels(), kNxmxMasked)};
   const std::vector double_size = double_size_pixels(settings.geometry.value().sensor, shape);
+  const std::vector left_out = pixels_left_out(settings.geometry.value(), shape);
   std::size_t for_bad_cells = 0;
   for (const auto& [module, cells] : frames.cells) {
     const Bytes& constants = run.constants.at(module);
@@ -125,6 +126,9 @@ ValueMeaning meaning_of_values(const FetchedRun& run, const Frames& frames,
     std::ranges::transform(pixel_maps_in(shape, constants).mask, mask.begin(),
                            [](std::uint32_t bits) { return bits == 0 ? 0 : kNxmxMasked; });
     for (const std::size_t pixel : double_size) mask[pixel] = kNxmxMasked;
+    for (std::size_t pixel = 0; pixel < mask.size(); ++pixel) {
+      if (left_out[module * mask.size() + pixel]) mask[pixel] = kNxmxMasked;
+    }
     if (marks_bad_cells) continue;
     // DIALS takes only one mask for all frames.
     for_bad_cells += std::ranges::count(mask, 0);
@@ -204,6 +208,26 @@ std::optional<Geometry> oriented_geometry(const FetchedRun& run) {
                        run.settings.shape);
 }
 
+// What must yet be stated. Takes the pixels' size from today's configuration, if the run has none.
+std::string complete_geometry(FetchedRun& run) {
+  std::vector<std::string> lacking;
+  std::optional<Geometry> oriented = oriented_geometry(run);
+  if (!oriented) {
+    lacking.emplace_back(
+        R"(geometry.orientation to "psi" or "euxfel" (a wrong one gives a mirror image))");
+  }
+  Geometry& geometry = run.settings.geometry.value();
+  if (oriented) geometry = std::move(*oriented);
+  if (geometry.is_pixel_unstated && run.configured && !run.configured->is_pixel_unstated) {
+    geometry.pixel_mm = run.configured->pixel_mm;
+    geometry.sensor_mm = run.configured->sensor_mm;
+  } else if (geometry.is_pixel_unstated) {
+    lacking.emplace_back("geometry.pixel_mm");
+  }
+  if (std::string keys = run.settings.unstated.keys(); !keys.empty()) lacking.push_back(keys);
+  return fmt::to_string(fmt::join(lacking, ", "));
+}
+
 CrystallographyFiles none_because(std::string_view cause) {
   return {.notes = {fmt::format(
               "No geometry or master file was written for DIALS and CrystFEL: {}.", cause)}};
@@ -215,11 +239,9 @@ CrystallographyFiles export_for_crystallography(const FetchedRun& fetched, const
   FetchedRun run = fetched;
   RunSettings& settings = run.settings;
   if (settings.dark) return {};
-  settings.geometry = oriented_geometry(fetched);
-  if (!settings.geometry) {
+  if (const std::string lacking = complete_geometry(run); !lacking.empty()) {
     return none_because(
-        "the detector's orientation is not stated, and a wrong one gives a mirror image. Set "
-        R"(geometry.orientation to "psi" or "euxfel", and fetch again)");
+        fmt::format("the defaults may not fit this detector. Set {}, and fetch again", lacking));
   }
   if (!settings.needs_constants()) return none_because("the run was recorded without constants");
   if (run.constants.empty()) return none_because("the run's constants are lost");
@@ -234,7 +256,8 @@ CrystallographyFiles export_for_crystallography(const FetchedRun& fetched, const
   CrystallographyFiles written;
   if (settings.geometry != fetched.settings.geometry) {
     written.notes.push_back(fmt::format(
-        "Run {} began with no orientation stated, so it has that of today's configuration.",
+        "Run {} began with no orientation or pixel size stated, so it has that of today's "
+        "configuration.",
         raw(run.id)));
   }
   const ValueMeaning values = meaning_of_values(run, frames, written.notes);

@@ -13,6 +13,7 @@
 #include "control/runs/clock_step.h"
 #include "control/runs/constants_admission.h"
 #include "control/runs/pulse_admission.h"
+#include "control/runs/stated_keys.h"
 #include "control/runs/stored_constants.h"
 
 namespace trainline {
@@ -131,12 +132,17 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
   settings.tracks = static_cast<std::uint8_t>(request.sources.size());
   if (request.dark) {
     settings.dark_run = dark_to_renew(catalog, settings.shape);
-  } else if (dark != nullptr) {
+    return settings;
+  }
+  settings.unstated = unstated_with(config, dark);
+  if (dark != nullptr) {
     (settings.needs_constants() ? settings.dark_run : settings.measured_with) = dark->id;
     settings.gains_misfit = gains_misfit(config, *dark, settings);
   } else if (const Run* first = pending_dark(catalog, settings.shape)) {
     settings.measured_with = first->id;
   }
+  // Without gain stages, the default gain is only the synthetic detector's.
+  if (settings.unstated.gain && settings.shape.stages() == 1) settings.gains_misfit = true;
   return settings;
 }
 

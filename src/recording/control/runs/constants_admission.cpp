@@ -6,6 +6,7 @@
 #include "catalog/constants_coverage.h"
 #include "catalog/dark_runs.h"
 #include "catalog/pulse_plan.h"
+#include "control/runs/stated_keys.h"
 
 namespace trainline {
 namespace {
@@ -13,21 +14,13 @@ namespace {
 constexpr double kMostAduPerPhoton = 32767;
 
 // Why the run's ADU could not be turned into photons of the right energy.
-std::string why_energy_is_unknown(const Config& config, const Run& dark,
-                                  const RunSettings& settings) {
+std::string why_energy_is_unknown(const Run& dark, const RunSettings& settings) {
   if (!settings.geometry && gains_in_unit(dark, GainUnit::per_kev) != nullptr) {
     return "the gains are in ADU a keV; give geometry.wavelength_angstrom";
   }
-  // Spots are told from shot noise, which only true photons show.
-  const bool counts = settings.processing == Processing::photons || settings.keep == Keep::spots;
-  if (counts && !settings.geometry && gains_misfit(config, dark, settings)) {
-    return "the gains are nominal, and the energy of a photon is not known; give "
-           "geometry.wavelength_angstrom or processing.adu_per_photon";
-  }
-  if (!settings.geometry) return {};  // Hits are tuned by eye, so nominal gains do for them.
-  const std::string misfit = why_gains_misfit(dark, settings);
-  if (misfit.empty() || (!counts && settings.keep == Keep::all)) return {};
-  return misfit + "; import gains for this one, or in ADU a keV";
+  if (settings.processing != Processing::photons && settings.keep == Keep::all) return {};
+  const std::string misfit = why_wavelength_misfits(dark, settings.geometry);
+  return misfit.empty() ? misfit : misfit + "; import gains for this one, or in ADU a keV";
 }
 
 std::string why_photons_are_lost(const Config& config, const HallView& view,
@@ -51,10 +44,28 @@ std::string why_photons_are_lost(const Config& config, const HallView& view,
   return {};
 }
 
+std::string why_constants_fail(const Config& config, const Catalog& catalog, const HallView& view,
+                               const RunSettings& settings) {
+  if (!settings.needs_constants()) return {};
+  const Run* dark = catalog.find(settings.dark_run);
+  if (dark == nullptr) {
+    return "this processing needs a dark run of this detector shape; take one with --dark";
+  }
+  if (settings.processing == Processing::photons) {
+    if (const std::string why = why_photons_are_lost(config, view, settings, *dark); !why.empty()) {
+      return why + ", or leave --processing out";
+    }
+  }
+  if (const std::string why = why_offsets_misfit(catalog, view, settings); !why.empty()) {
+    return why + "; take a dark run, or leave --processing out";
+  }
+  return why_energy_is_unknown(*dark, settings);
+}
+
 }  // namespace
 
 bool gains_misfit(const Config& config, const Run& dark, const RunSettings& settings) {
-  if (settings.geometry) return !why_gains_misfit(dark, settings).empty();
+  if (settings.geometry) return !why_wavelength_misfits(dark, settings.geometry).empty();
   return gains_in_unit(dark, GainUnit::per_kev) != nullptr ||
          (config.processing.follows_wavelength &&
           gains_in_unit(dark, GainUnit::nominal) != nullptr);
@@ -105,22 +116,10 @@ std::optional<Objection> lack_of_constants(const Config& config, const Catalog& 
                                  "with `trainline constants use`, or use --processing raw",
                                  raw(dark->id))};
   }
-  if (!settings.needs_constants()) return std::nullopt;
-  const Run* dark = catalog.find(settings.dark_run);
-  if (dark == nullptr) {
-    return Objection{
-        for_now, "this processing needs a dark run of this detector shape; take one with --dark"};
-  }
-  if (settings.processing == Processing::photons) {
-    if (const std::string why = why_photons_are_lost(config, view, settings, *dark); !why.empty()) {
-      return Objection{for_now, why + ", or leave --processing out"};
-    }
-  }
-  if (const std::string why = why_offsets_misfit(catalog, view, settings); !why.empty()) {
-    return Objection{for_now, why + "; take a dark run, or leave --processing out"};
-  }
-  std::string why = why_energy_is_unknown(config, *dark, settings);
-  return why.empty() ? std::nullopt : std::optional(Objection{for_now, std::move(why)});
+  std::optional<Objection> unstated = lack_of_statements(config, catalog, view, settings);
+  const std::string why = why_constants_fail(config, catalog, view, settings);
+  if (why.empty()) return unstated;
+  return Objection{for_now, unstated ? fmt::format("{}. Also, {}", unstated->cause, why) : why};
 }
 
 }  // namespace trainline
