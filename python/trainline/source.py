@@ -7,7 +7,7 @@ import os
 import time
 import warnings
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, Literal, Self
 
@@ -100,6 +100,13 @@ class Source:
         return f"<Source {self.name}: {', '.join(self.arrays)}>"
 
 
+def _has_masked(value: object) -> bool:
+    """NumPy drops the masks of arrays within a sequence."""
+    if isinstance(value, Sequence) and not isinstance(value, str | memoryview):
+        return any(_has_masked(it) for it in value if not isinstance(it, int | float))
+    return bool(np.ma.is_masked(value))
+
+
 def _fitted(
     key: str, value: ArrayLike, dtype: np.dtype[Any], shape: tuple[int, ...]
 ) -> NDArray[Any]:
@@ -111,7 +118,7 @@ def _fitted(
     varies = shape[:1] == (-1,) and given.ndim > 0
     if ((-1, *given.shape[1:]) if varies else given.shape) != shape:
         raise Invalid(f"{key} must have the shape {shape}, not {given.shape}")
-    if given.dtype.kind not in "buif" or np.ma.is_masked(value):
+    if given.dtype.kind not in "buif" or _has_masked(value):
         raise Invalid(f"{key} must have plain numbers, of type {dtype}")
     if given.dtype == dtype:
         return np.ascontiguousarray(given)

@@ -144,6 +144,7 @@ def test_arrays_that_do_not_fit_are_refused(rig):
         {"hits.time": ["1", "2"]},
         {"hits.place": np.ones((3, 2))},
         {"hits.place": np.full((2, 3), 256)},
+        {"hits.place": [np.ones(3), np.ma.masked_array([1, 2, 3], [0, 1, 0])]},
         {"header.count": -1},
         {"header.count": [2]},
         {"other.key": 1},
