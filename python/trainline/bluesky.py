@@ -304,6 +304,27 @@ def _label_in(document: dict[str, Any], name: str) -> Any:
     )
 
 
+class _HallClock:
+    """The hall's time. It is asked for again and again, since any wall clock may step or drift."""
+
+    _REST = 20  # So that a front-end that is slow to answer costs a scan only a twentieth.
+
+    def __init__(self, hall: Hall) -> None:
+        self._hall = hall
+        self._ahead = time.time() - time.monotonic()
+        self._due = time.monotonic()
+        self.at(self._due)
+
+    def at(self, instant: float) -> float:
+        """`instant` is a recent one, by `time.monotonic`."""
+        asked, wall = time.monotonic(), time.time()
+        if asked >= self._due:
+            if ahead := _core.clock_ahead(self._hall._config):  # 0 if no front-end answers.
+                self._ahead = wall + ahead - asked
+            self._due = asked + self._REST * (time.monotonic() - asked)
+        return instant + self._ahead
+
+
 class Detector:
     """Records one run for a whole scan. Each step names the `trains` trains after its trigger.
 
@@ -338,14 +359,13 @@ class Detector:
         self._ended: Exception | None = None
         self._step: dict[str, int] = {}
         self._step_time = 0.0
-        self._clock_ahead = 0.0  # The hall's, of this machine's.
         self._next = 0  # No step may take an earlier train.
         self._triggers = 0
 
     def stage(self) -> list[Self]:
         self.run = self._hall.start_run(**self._run_options)
         self._staged, self._labels = True, None
-        self._clock_ahead = _core.clock_ahead(self._hall._config)
+        self._clock = _HallClock(self._hall)
         self._verdicts, self._ended, self._next = {}, None, self.run.first_train
         self._follower = threading.Thread(target=self._follow, args=(self.run,), daemon=True)
         self._follower.start()
@@ -397,11 +417,11 @@ class Detector:
     def trigger(self) -> Status:
         if not (self._staged and self.run):
             raise RuntimeError(f"{self.name} is not staged")
-        run, after = self.run, time.time() + self._clock_ahead
+        run, now = self.run, time.monotonic()
         with self._changed:
             self._triggers = trigger = self._triggers + 1
             self._changed.notify_all()
-        return Status(lambda: self._collect(run, after, trigger))
+        return Status(lambda: self._collect(run, self._clock.at(now), trigger))
 
     def _rows_after(self, after: float, step: int) -> list[LedgerRow]:
         """All of a step's, or none. Only its verdict says for sure when a train was triggered."""
