@@ -464,6 +464,14 @@ void find_stages(const Shape& shape, const std::optional<StageMaps>& maps,
   }
 }
 
+bool is_saturated(const Shape& shape, const Conversion& conversion,
+                  std::span<const std::byte> frame, std::size_t pixel, GainMode mode) {
+  const std::int32_t word = word_at(frame.data(), pixel);
+  return shape.gain_stages == GainStages::jungfrau
+             ? jungfrau::is_saturated(word, jungfrau::ceiling_in(mode))
+             : word >= ceiling_for(conversion.ceiling_adu, 0);
+}
+
 FrameSums count_clipped(const Shape& shape, const Conversion& conversion,
                         std::span<const std::byte> frame, GainMode mode) {
   const std::span analog = frame.first(2 * shape.frame_pixels());

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstring>
+#include <limits>
 #include <numeric>
 
 #include "base/check.h"
@@ -342,10 +344,11 @@ std::vector<std::size_t> leaders_of(std::span<const Candidate> pixels, Index str
   return leaders;
 }
 
-std::vector<Spot> spots_of(std::span<const Candidate> pixels, Index stride,
-                           const SpotTuning& tuning) {
+std::vector<Spot> spots_of(std::span<const Candidate> pixels, Index stride, Index cols,
+                           const SpotTuning& tuning, std::span<const std::size_t> uncounted) {
   struct Group {
     unsigned pixels = 0;
+    bool is_uncounted = false;
     double photons = 0, rows = 0, cols = 0, weakest = kUnknownCount;
   };
   const std::vector<std::size_t> leaders = leaders_of(pixels, stride);
@@ -355,6 +358,8 @@ std::vector<Spot> spots_of(std::span<const Candidate> pixels, Index stride,
     const auto place = std::div(pixel.at, stride);
     Group& group = groups[leaders[i]];
     ++group.pixels;
+    group.is_uncounted |= std::ranges::binary_search(
+        uncounted, static_cast<std::size_t>(place.quot * cols + place.rem));
     group.weakest = std::min(group.weakest, pixel.signal());
     group.photons += pixel.signal();
     group.rows += pixel.signal() * static_cast<double>(place.quot);
@@ -369,7 +374,8 @@ std::vector<Spot> spots_of(std::span<const Candidate> pixels, Index stride,
     spots.push_back(
         {.row = static_cast<float>(group.rows / group.photons),
          .col = static_cast<float>(group.cols / group.photons),
-         .photons = static_cast<float>(group.photons),
+         .photons = group.is_uncounted ? std::numeric_limits<float>::quiet_NaN()
+                                       : static_cast<float>(group.photons),
          .pixels = static_cast<std::uint16_t>(std::min<unsigned>(group.pixels, UINT16_MAX))});
   }
   return spots;
@@ -378,7 +384,8 @@ std::vector<Spot> spots_of(std::span<const Candidate> pixels, Index stride,
 }  // namespace
 
 std::optional<std::vector<Spot>> find_spots(std::span<const std::uint16_t> counts, std::size_t cols,
-                                            const SpotTuning& tuning, SimdPath path) {
+                                            const SpotTuning& tuning, SimdPath path,
+                                            std::span<const std::size_t> uncounted) {
   check(cols != 0 && counts.size() % cols == 0, "rows are whole");
   thread_local Canvas canvas;
   thread_local std::vector<Candidate> pixels, strong;
@@ -401,12 +408,14 @@ std::optional<std::vector<Spot>> find_spots(std::span<const std::uint16_t> count
     for (const Candidate& pixel : pixels) strong.emplace_back(pixel).at -= origin;
   }
   if (2 * all.candidates > all.good) return std::nullopt;
-  return spots_of(strong, canvas.stride, tuning);
+  return spots_of(strong, canvas.stride, width, tuning, uncounted);
 }
 
 void keep_strongest(std::vector<Spot>& spots, std::size_t most) {
   if (spots.size() <= most) return;
-  std::ranges::stable_sort(spots, std::greater{}, &Spot::photons);
+  std::ranges::stable_sort(spots, std::greater{}, [](const Spot& it) {
+    return std::isnan(it.photons) ? std::numeric_limits<float>::infinity() : it.photons;
+  });
   spots.resize(most);
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/panels.h"
 #include "processing/calibration/constants.h"
+#include "processing/calibration/stage_correction.h"
 #include "processing/spots/spot_finder.h"
 
 namespace trainline {
@@ -40,12 +41,19 @@ FoundSpots SpotSearch::find(std::span<const std::byte> frame, Pulse pulse, GainM
   const std::size_t most_unread = counts.size() / kPixelsPerUnread;
   std::size_t unread = sums.invalid;
   const bool has_zeros = count_zeros(frame.first(counts.size_bytes())) > most_unread;
-  // Saturated pixels are the brightest of all. Only the ADU tell them from bad ones.
+  std::vector<std::size_t> uncounted;
+  // Saturated pixels are the brightest of all, and those in a later stage that has no constants are
+  // taken to be. Only the ADU tell them from bad ones.
   if (sums.clipped > sums.invalid || has_zeros) {
     thread_local std::vector<std::int16_t> scratch;
     scratch.resize(counts.size());
     const std::span adu(scratch);
     std::ignore = corrector_.correct(frame, pulse.row, adu, {}, pulse.cell, mode);
+    for (std::size_t i = 0; sums.uncalibrated != 0 && i < counts.size(); ++i) {
+      if (counts[i] != kUnknownCount || adu[i] == kMaskedPixel) continue;
+      const Corrector::Plan& plan = corrector_.plan();
+      if (!is_saturated(plan.shape, plan.conversion, frame, i, mode)) uncounted.push_back(i);
+    }
     for (std::size_t i = 0; i < counts.size(); ++i) {
       counts[i] -= (counts[i] == kUnknownCount ? 1 : 0) & (adu[i] != kMaskedPixel ? 1 : 0);
     }
@@ -55,7 +63,8 @@ FoundSpots SpotSearch::find(std::span<const std::byte> frame, Pulse pulse, GainM
     }
   }
   for (const std::size_t pixel : masked_) counts[pixel] = kUnknownCount;
-  auto spots = find_spots(counts, corrector_.plan().shape.cols, tuning_);
+  auto spots =
+      find_spots(counts, corrector_.plan().shape.cols, tuning_, best_simd_path(), uncounted);
   if (!spots) return {.doubt = FrameReason::crowded};
   return {std::move(*spots),
           unread > most_unread ? std::optional(FrameReason::bad_readout) : std::nullopt};
