@@ -1,6 +1,7 @@
-"""What docs/guide/gain-stages.md says becomes of a JUNGFRAU's constants, in plain NumPy.
+"""What docs/guide/gain-stages.md says becomes of a detector's constants, in plain NumPy.
 
-All pixels of a module are alike, but for the mask. Arrays are (modules, modes, stages, cells).
+All pixels of a JUNGFRAU's module are alike, but for the mask. Its arrays are (modules, modes,
+stages, cells).
 """
 
 import copy
@@ -81,3 +82,38 @@ class History:
             return False
         del self.by_run[run]
         return True
+
+
+class AgipdPixels:
+    """Which of an AGIPD's pixels are counted, when some misbehave in dark runs of later stages."""
+
+    def __init__(self, size):
+        self.faults = np.zeros((3, *size), bool)  # In each stage's last dark run.
+        self.pedestals = {}  # By stage, whether they were imported.
+        self.levels = set()  # The stages with a dark run since thresholds were imported.
+        self.has_imported_thresholds = False
+
+    def has_threshold(self, below):
+        return self.has_imported_thresholds or {below, below + 1} <= self.levels
+
+    def take_dark(self, stage, faults):
+        self.faults[stage], self.pedestals[stage] = faults, False
+        self.levels.add(stage)
+
+    def import_thresholds(self):
+        self.has_imported_thresholds, self.levels = True, set()
+
+    def import_pedestals(self):
+        """Says whether it is allowed."""
+        if is_allowed := self.has_threshold(0) and self.has_threshold(1):
+            self.pedestals = dict.fromkeys(range(3), True)
+        return is_allowed
+
+    def counted(self, stage):
+        """A fault matters while a pedestal or a threshold may rest on its dark run."""
+        matters = [it in self.levels or not self.pedestals.get(it) for it in range(3)]
+        first = ~(self.faults[1] & matters[1] & self.has_threshold(0)) & (0 in self.pedestals)
+        if stage == 0:
+            return first
+        is_told = self.has_threshold(0) and self.has_threshold(1) and stage in self.pedestals
+        return first & is_told & ~(self.faults[2] & matters[2])

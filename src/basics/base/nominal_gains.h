@@ -14,6 +14,9 @@ inline std::array<double, 3> nominal_gains(GainStages kind) {
   return {kFirst, kFirst / 35, kFirst / 35 / 4.5};
 }
 
+// Light that takes a detector into a later gain stage has more shot noise than this.
+inline constexpr double kSuspectLaterNoiseAdu = 25;
+
 // Fixed in a later stage, the amplifier works in another way, for which there are no constants.
 inline bool can_be_calibrated(GainMode mode) {
   return mode.switching <= GainMode::Switching::fixed_0;

@@ -107,7 +107,9 @@ void Assembly::add_frame(unsigned module, std::span<const std::byte> frame) {
     const FrameSums sums =
         state.corrector->correct(frame, pulse.row, corrected, photons_, pulse.cell, state.mode);
     if (stores_photons) state.writer.add_frame(std::as_bytes(std::span(photons_)));
-    if (!state.corrector->fits(pulse.cell, state.mode)) {
+    const std::optional<StageMaps>& maps = state.corrector->plan().stage_maps;
+    if (!state.corrector->fits(pulse.cell, state.mode) ||
+        (maps && maps->is_mostly_blind(shape_, pulse.cell, state.mode))) {
       selection_.add_unmeasured(module, state.frames);
     } else if (state.spots != nullptr) {
       selection_.add_spots(module, state.frames,

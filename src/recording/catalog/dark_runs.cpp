@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/nominal_gains.h"
+
 namespace trainline {
 namespace {
 
@@ -13,8 +15,6 @@ constexpr double kMostNoiseRatio = 2.5;
 constexpr double kLeastNoiseAdu = 1;
 // In photons. More noise than this means light, or a detector that cannot count photons.
 constexpr double kSuspectNoise = 0.5;
-// Light that takes a JUNGFRAU into a later gain stage has more shot noise than this.
-constexpr double kSuspectLaterNoiseAdu = 25;
 
 // The fewest that any module has, of those that have some.
 unsigned trains_of(const Run& dark) {
@@ -128,17 +128,29 @@ std::string noisy_first_stage(const Run& dark, const Run* in_use) {
   return {};
 }
 
-// Empty unless an AGIPD seems to have been in another stage than the run was told.
+// Empty unless an AGIPD seems to have been in another stage than the run was told, or to have had
+// light in its first dark run of a later one.
 std::string unswitched(const Run& dark) {
   ModuleSet modules;
+  float noise = 0;
+  const unsigned stage = dark.settings.dark_stage;
   for (unsigned module = 0; module < dark.constants.size(); ++module) {
-    if (dark.constants[module].unswitched_cells != 0) modules.insert(module);
+    const ModuleConstants& own = dark.constants[module];
+    if (own.unswitched_cells == 0) continue;
+    modules.insert(module);
+    if (own.later_noise.contains(stage)) noise = std::max(noise, own.later_noise.at(stage));
   }
   if (modules.empty()) return {};
+  if (noise > kSuspectLaterNoiseAdu) {
+    return fmt::format(
+        "the noise of {} in gain stage {} is as high as {:.1f} ADU, as if light fell on the "
+        "detector or it did not stay in that stage",
+        listed(modules), stage, noise);
+  }
   return fmt::format(
       "the gain signal of {} does not set stage {} apart from the others, as if the detector was "
       "not held in it",
-      listed(modules), dark.settings.dark_stage);
+      listed(modules), stage);
 }
 
 // `key` is as in LaterNoise. Pedestals that were imported, or are absent, have no measured noise to

@@ -6,63 +6,10 @@ import gain_stages as stages
 import numpy as np
 import pytest
 import science
-from device_halls import trainline
-from gain_stages import GAIN_SIGNALS, NOMINAL, PEDESTALS, UNKNOWN, write
+from agipd_scenes import CELLS, MODULES, SIDE, STAGE, THRESHOLDS, TRAIN, Agipd, planes
+from gain_stages import PEDESTALS
 
 FIRST_SEED, END_SEED = map(int, os.environ.get("CONSTANTS_SEEDS", "0:2").split(":"))
-MODULES, CELLS, SIDE = 2, 2, 24
-TRAIN = (MODULES, CELLS, SIDE, SIDE)
-THRESHOLDS = (6000, 8000)
-STAGE = np.broadcast_to(np.arange(SIDE)[:, None] % 3, TRAIN)
-PHOTONS = np.array([5, 300, 3000])
-
-
-def planes(values, modules=MODULES):
-    return np.broadcast_to(np.reshape(values, (-1, 1, 1)), (modules, len(values), SIDE, SIDE))
-
-
-class Agipd:
-    def __init__(self, rig):
-        self.rig, self.random = rig, np.random.default_rng(5)
-        self.signals = GAIN_SIGNALS
-        toml = "[processing]\ncommon_mode = false\nadu_per_photon = 66"
-        self.hall = stages.start(rig, "agipd", self.frames(0), CELLS, toml)
-        self.cli = self.hall.cli
-
-    def frames(self, stage, photons=0):
-        stage = np.broadcast_to(stage, TRAIN)
-        adc = np.take(PEDESTALS["agipd"], stage) + photons * NOMINAL["agipd"][stage]
-        signal = np.take(self.signals, stage) + self.random.integers(-15, 16, TRAIN)
-        return np.rint(np.stack([adc, signal], 2)).astype("u2")
-
-    def dark(self, stage, held_in=None):
-        trains = [self.frames(stage if held_in is None else held_in) for _ in range(8)]
-        stages.replay(self.rig, self.hall, np.concatenate(trains, 1))
-        return science.record(self.hall, 8, "--dark", "--gain-stage", stage)["constants"]
-
-    def take(self, *options, **datasets):
-        return self.cli(
-            "constants", "import", *options, write(self.rig.folder / "c.h5", **datasets)
-        )
-
-    def light(self):
-        stages.replay(self.rig, self.hall, self.frames(STAGE, PHOTONS[STAGE]))
-
-    def can_count(self):
-        answer = self.cli("run", "start", "--trains", 1, "--wait", "--processing", "photons")
-        assert answer.code in (0, 3), answer.text
-        return answer.code == 0
-
-    def known(self):
-        """Which pixels of a lit train have a count. Each count must be the true one."""
-        self.light()
-        run = science.record(self.hall, 1)
-        folder = self.rig.folder / f"run{run['run']}"
-        self.cli("fetch", run["run"], folder, "--as", "photons").ok()
-        counts = trainline.open_run(folder).frames(run["first_train"]).swapaxes(0, 1)
-        is_known = counts != UNKNOWN
-        assert np.abs(counts - PHOTONS[STAGE])[is_known].max(initial=0) <= 1
-        return is_known
 
 
 def test_a_guessed_threshold_does_not_serve_imported_pedestals(rig):
@@ -138,6 +85,111 @@ def test_an_impossible_imported_threshold_masks_its_pixel_in_its_cell(rig):
     threshold[0, 0, 1, 2, :3] = np.nan, -1, 8500
     agipd.take(pedestal=planes(PEDESTALS["agipd"]), threshold=threshold).ok()
     assert np.argwhere(~agipd.known()).tolist() == [[0, 1, 2, col] for col in range(3)]
+
+
+def test_imported_thresholds_leave_masked_what_was_measured_in_another_stage(rig):
+    agipd = Agipd(rig)
+    is_stuck = np.zeros(TRAIN, bool)
+    is_stuck[0, :, :, 4] = is_stuck[1, 1] = True
+    for stage in range(3):
+        assert agipd.dark(stage, np.where(is_stuck, 0, stage))["in_use"]
+    for _ in range(2):
+        agipd.take(threshold=planes(THRESHOLDS)).ok()
+        assert np.array_equal(agipd.known(), ~is_stuck)
+    agipd.take(pedestal=planes(PEDESTALS["agipd"])).ok()
+    assert agipd.known().all()
+
+
+def test_imported_thresholds_follow_gain_signals_that_have_moved(rig):
+    agipd = Agipd(rig)
+    for stage in range(3):
+        agipd.dark(stage)
+    agipd.signals = np.add(agipd.signals, 2000)
+    assert not agipd.dark(0)["in_use"]
+    agipd.take(threshold=planes(np.add(THRESHOLDS, 2000))).ok()
+    assert agipd.known().all()
+    assert agipd.dark(0)["in_use"] and agipd.known().all()
+
+
+def test_a_noisy_gain_signal_stays_masked_until_its_own_stage_is_measured_again(rig):
+    agipd = Agipd(rig)
+    falls_back = np.zeros(TRAIN, bool)
+    falls_back[0, :, :, 4] = True
+    agipd.dark_of(1, [agipd.frames(np.where(falls_back & (n < 2), 0, 1)) for n in range(8)])
+    for stage in (0, 2):
+        assert agipd.dark(stage)["in_use"]
+    assert np.array_equal(agipd.known(), ~falls_back)
+    assert agipd.dark(1)["in_use"] and agipd.known().all()
+
+
+def test_a_dark_run_that_would_mask_most_pixels_or_a_sound_cell_is_not_used(rig):
+    agipd = Agipd(rig)
+    agipd.dark(0)
+    late = [agipd.frames(1) for _ in range(20)]
+    late[0][:, :, 1] = agipd.frames(0)[:, :, 1]
+    assert "not held in it" in agipd.dark_of(1, late)["why_unused"]
+    for stage in (1, 2):
+        assert agipd.dark(stage)["in_use"]
+    held_in = np.ones(TRAIN, int)
+    held_in[1, 1] = 0
+    assert "module 1 does not set stage 1 apart" in agipd.dark(1, held_in)["why_unused"]
+    assert agipd.known().all()
+
+
+def test_a_dark_run_that_spoils_an_imported_cell_is_used_only_if_that_is_masked(rig):
+    agipd = Agipd(rig)
+    agipd.take(pedestal=planes(PEDESTALS["agipd"]), threshold=planes(THRESHOLDS)).ok()
+    is_dead = np.zeros(TRAIN, bool)
+    is_dead[1, 1] = True
+    assert not agipd.dark(1, np.where(is_dead, 0, 1))["in_use"]
+    agipd.take(mask=is_dead.astype("u1")).ok()
+    assert agipd.dark(1, np.where(is_dead, 0, 1))["in_use"]
+    assert np.array_equal(agipd.known(), ~is_dead)
+
+
+def test_light_in_the_first_dark_run_of_a_later_stage_is_noticed(rig):
+    agipd = Agipd(rig)
+    agipd.dark(0)
+    light = np.zeros(TRAIN)
+    light[0, 1] = 500
+    lit = agipd.dark_of(1, [agipd.frames(1, agipd.random.poisson(light)) for _ in range(8)])
+    assert not lit["in_use"] and "light fell" in lit["why_unused"]
+
+
+def frame_reasons(agipd, keep):
+    run = science.record(agipd.hall, 2, "--keep", keep, "--also-keep", 0)["run"]
+    agipd.cli("fetch", run, folder := agipd.rig.folder / f"run{run}").ok()
+    return science.result(science.RunDirectory(folder), "frames.reason")[-1].tolist()
+
+
+@pytest.mark.parametrize("keep", ["spots", "hits"])
+def test_a_frame_whose_pixels_the_constants_mask_is_not_called_blank(rig, keep):
+    agipd, blank, no_constants = Agipd(rig), 1, 5
+    agipd.cli("tune", "--lit", 0.7, "--hit", 1.3, "--spots", 16).ok()
+    is_dead = np.zeros(TRAIN, bool)
+    is_dead[1, 1, 4:] = True
+    for stage in (0, 1):
+        assert agipd.dark(stage, np.where(is_dead, 0, stage))["in_use"]
+    stages.replay(rig, agipd.hall, agipd.frames(0))
+    assert frame_reasons(agipd, keep) == [blank, no_constants]
+    agipd.take(mask=np.stack([np.zeros((SIDE, SIDE)), np.ones((SIDE, SIDE))])).ok()
+    assert frame_reasons(agipd, keep) == [blank, blank]
+
+
+def test_a_spot_in_a_stage_without_constants_has_unknown_photons(rig):
+    agipd = Agipd(rig)
+    agipd.cli("tune", "--spots", 16).ok()
+    agipd.dark(0)
+    stage, photons = np.zeros(TRAIN, int), np.zeros(TRAIN)
+    stage[..., 4:6, 4:6] = stage[..., 4:6, 16:18] = 1
+    photons[..., 4:6, 4:6], photons[..., 16:18, 4:6] = 300, 40
+    frames = agipd.frames(stage, photons)
+    frames[:, :, 0, 4:6, 16:18] = 16383
+    stages.replay(rig, agipd.hall, frames)
+    run = science.record(agipd.hall, 1, "--keep", "spots", "--also-keep", 100)["run"]
+    agipd.cli("fetch", run, rig.folder / "out").ok()
+    spots = science.RunDirectory(rig.folder / "out")["HLS_DET_AGIPD1M-1/KEEP/0CH0:output"]
+    np.testing.assert_array_equal(spots["spots.photons"].ndarray(), [np.nan, 4 * 65534, 160] * 2)
 
 
 class Model:

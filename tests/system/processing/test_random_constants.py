@@ -2,9 +2,11 @@
 
 import os
 
+import gain_stages
 import numpy as np
 import pytest
-from constants_model import CELLS, KEV_ANGSTROM, MODULES, NOMINAL_PER_KEV, History
+from agipd_scenes import STAGE, THRESHOLDS, TRAIN, Agipd, planes
+from constants_model import CELLS, KEV_ANGSTROM, MODULES, NOMINAL_PER_KEV, AgipdPixels, History
 from device_halls import trainline
 from gain_stages import UNKNOWN
 from udp_scenes import FORCED, SIDE, STAGE_BITS, Scenes, beam, level
@@ -158,3 +160,28 @@ def test_counts_are_the_models_whatever_is_done_to_the_constants(rig, seed):
         )
         if trial.model.in_use is not None and number % 5 == 0:
             trial.check_counts()
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, END_SEED))
+def test_an_agipd_masks_the_models_pixels_whatever_the_order(rig, seed):
+    random, agipd, model = np.random.default_rng(seed), Agipd(rig), AgipdPixels(TRAIN)
+    steps = ["0", "1", "2", "threshold", "pedestal"]
+    for step in random.permutation([*steps, *random.choice(steps, 3)]):
+        print(step)
+        if step == "threshold":
+            agipd.take(threshold=planes(THRESHOLDS)).ok()
+            model.import_thresholds()
+        elif step == "pedestal":
+            answer = agipd.take(pedestal=planes(gain_stages.PEDESTALS["agipd"]))
+            assert (answer.code == 0) == model.import_pedestals(), answer.text
+        else:
+            # A few pixels spend the first two trains, or all eight, in the stage below.
+            stage = int(step)
+            late_by = random.choice([0, 2, 8], TRAIN) * (stage != 0)
+            late_by[..., 2:] = 0
+            trains = [agipd.frames(stage - (train < late_by)) for train in range(8)]
+            assert agipd.dark_of(stage, trains)["in_use"]
+            model.take_dark(stage, late_by != 0)
+        if 0 in model.pedestals:
+            due = np.choose(STAGE, [model.counted(stage) for stage in range(3)])
+            assert np.array_equal(agipd.known(), due)

@@ -7,11 +7,13 @@
 #include <ranges>
 #include <stdexcept>
 
+#include "base/nominal_gains.h"
 #include "processing/calibration/bad_cells.h"
 #include "processing/calibration/bad_pixels.h"
 #include "processing/calibration/constants.h"
 #include "processing/calibration/jungfrau.h"
 #include "processing/calibration/stage_renewal.h"
+#include "processing/calibration/thresholds.h"
 #include "processing/piece.h"
 
 namespace trainline {
@@ -23,10 +25,6 @@ constexpr std::size_t kMostStageDarkTrains = 1500;
 // Until the next stage has had its dark run, a gain signal this far above a stage's level has left
 // that stage.
 constexpr int kGuessedStep = 300;
-// A threshold needs two levels that are so far apart, in ADU and in the gain signal's RMS.
-constexpr float kLeastStep = 30;
-constexpr float kLeastStepInNoise = 6;
-constexpr float kSwitchInNoise = 3;  // Levels that are nearer than this are of one stage.
 // A cell's frames in one mode and stage are strays if they are fewer than this, and the run has so
 // many times more of others.
 constexpr std::size_t kEnoughFrames = 8;
@@ -47,6 +45,12 @@ struct Sums {
   }
   [[nodiscard]] float noise(std::size_t i) const {
     return static_cast<float>(std::sqrt(static_cast<double>(spread(i))) / std::max(samples[i], 1U));
+  }
+  // That most pixels stay within.
+  [[nodiscard]] float noise_level() const {
+    std::vector<float> all(samples.size());
+    for (std::size_t i = 0; i < all.size(); ++i) all[i] = noise(i);
+    return noise_level_of(std::move(all));
   }
   [[nodiscard]] float signal_noise(std::size_t i) const {
     const std::uint64_t spread = signal_squares[i] * frames - gain_signal[i] * gain_signal[i];
@@ -85,11 +89,15 @@ class Renewal {
     if (shape_.planes() == 2) {
       widen_to_cell<std::uint16_t>(shape_, made_.threshold, last_cell, kNoThreshold);
       widen_to_cell<std::uint16_t>(shape_, made_.level, last_cell, 0);
+      widen(made_.least_step, made_.level.cells, least_step_for(0));
+      widen(made_.level_origin, made_.level.cells, {});
     }
     for (const auto& [cell, frames] : series.by_cell) measure(cell, frames, most_frames);
     // A few dead cells do not put the run in doubt.
-    if (2 * std::size_t{renewed_.unswitched_cells} <= series.by_cell.size())
-      renewed_.unswitched_cells = 0;
+    renewed_.unswitched_cells = spoilt_cells_;
+    if (2 * (failed_cells_ + spoilt_cells_) > series.by_cell.size()) {
+      renewed_.unswitched_cells += failed_cells_;
+    }
     if (bad_by_cell_.empty()) return false;
     for (const auto& [position, cell] : series.cell_by_position) set_offsets(position, cell);
     mask_bad_pixels();
@@ -152,12 +160,13 @@ class Renewal {
     ConstantsPart& part = measured_.emplace_back(ConstantsPart{.high_gain = high_gain_});
     part.stage = stage;
     part.first_cell = part.last_cell = cell;
+    const bool renews = !lacks_pedestals(cell, stage);
     const std::span pedestal = pedestal_.at(cell, stage);
     for (std::size_t i = 0; i < pixels_; ++i) {
       pedestal[i] = static_cast<float>(sums.mean(sums.adc, i));
     }
     stage == 0 ? take_noise(cell, sums) : take_later_noise(stage, sums);
-    if (shape_.planes() == 2) take_levels(cell, stage, sums);
+    if (shape_.planes() == 2) judge_levels(cell, stage, sums, renews);
   }
 
   void take_noise(unsigned cell, const Sums& sums) {
@@ -178,65 +187,83 @@ class Renewal {
   // That of the noisiest cell.
   void take_later_noise(unsigned stage, const Sums& sums) {
     if (sums.frames < 2) return;
-    std::vector<float> noise(pixels_);
-    for (std::size_t i = 0; i < pixels_; ++i) noise[i] = sums.noise(i);
     float& level = renewed_.later_noise[stage + (high_gain_ ? 3 : 0)];
-    level = std::max(level, noise_level_of(std::move(noise)));
+    level = std::max(level, sums.noise_level());
   }
 
   // An AGIPD's frames do not tell their stage, so their gain signal must bear out the user's word.
-  void take_levels(unsigned cell, unsigned stage, const Sums& sums) {
-    std::ranges::transform(
-        std::views::iota(std::size_t{0}, pixels_), made_.level.at(cell, stage).begin(),
-        [&](std::size_t i) { return std::max(std::lrint(sums.mean(sums.gain_signal, i)), 1L); });
+  void judge_levels(unsigned cell, unsigned stage, const Sums& sums, bool renews) {
+    const bool is_first = !made_.level_origin.at(cell, stage).front().is_measured;
+    const std::vector<std::uint8_t> before = told_stages(cell);
+    const bool has_switched = take_levels(cell, stage, sums);
+    const std::vector<std::uint8_t> after = told_stages(cell);
+    const auto& mask = made_.file_mask;
+    const bool is_worse = holds_for_most([&](std::size_t i) {
+      return after[i] < before[i] && !(mask.covers(cell) && mask.at(cell, 0)[i] != 0);
+    });
+    // The catalog compares the noise of later runs with this one's.
+    const bool is_lit = is_first && stage != 0 && sums.frames >= kLeastFramesForCellNoise &&
+                        sums.noise_level() > kSuspectLaterNoiseAdu;
+    if (is_lit || (is_worse && renews)) {
+      ++spoilt_cells_;
+    } else if (is_worse || !has_switched) {
+      ++failed_cells_;
+    }
+  }
+
+  [[nodiscard]] bool holds_for_most(auto holds) const {
+    const std::size_t some =
+        std::ranges::count_if(std::views::iota(std::size_t{0}, pixels_), holds);
+    return 2 * some > pixels_;
+  }
+
+  // How many of each pixel's stages its thresholds tell.
+  [[nodiscard]] std::vector<std::uint8_t> told_stages(unsigned cell) const {
+    std::vector<std::uint8_t> told(pixels_);
+    if (!made_.tells_stage(cell, 0)) return told;
+    const bool tells_later = made_.tells_stage(cell, 1);
+    std::ranges::transform(thresholds_in_force(made_, cell, 0), thresholds_in_force(made_, cell, 1),
+                           told.begin(), [&](std::uint16_t lower, std::uint16_t upper) {
+                             if (!are_sound(lower, upper)) return 0;
+                             return tells_later && upper != kNoThreshold ? 3 : 1;
+                           });
+    return told;
+  }
+
+  // False if most pixels were in another stage.
+  bool take_levels(unsigned cell, unsigned stage, const Sums& sums) {
+    const std::span level = made_.level.at(cell, stage);
+    const std::span least_step = made_.least_step.at(cell, stage);
+    for (std::size_t i = 0; i < pixels_; ++i) {
+      level[i] = std::max(std::lrint(sums.mean(sums.gain_signal, i)), 1L);
+      least_step[i] = least_step_for(sums.signal_noise(i));
+    }
+    made_.level_origin.at(cell, stage).front() = LevelOrigin::of_dark_run();
     bool has_switched = true;
     for (unsigned below = stage == 2 ? 1 : 0; below <= std::min(stage, 1U); ++below) {
+      const std::span threshold = made_.threshold.at(cell, below);
       if (made_.threshold_origin(cell, below) == ThresholdOrigin::measured) {
-        has_switched &= measure_thresholds(cell, below, sums);
+        ConstantsPart& part =
+            measured_.emplace_back(ConstantsPart{ConstantsPart::Kind::thresholds});
+        part.stage = below;
+        part.first_cell = part.last_cell = cell;
+        measure_thresholds(made_, cell, below);
+        // Levels under half the least step apart are of one stage.
+        has_switched &= !holds_for_most([&](std::size_t i) {
+          return made_.level.at(cell, below + 1)[i] - made_.level.at(cell, below)[i] <
+                 least_step_for(sums.signal_noise(i) / 2);
+        });
       } else if (made_.knows_threshold(cell, below)) {
-        has_switched &= check_levels(cell, stage, below);
+        has_switched &= !holds_for_most([&](std::size_t i) {
+          return threshold[i] != kBadThreshold && (level[i] > threshold[i]) != (stage > below);
+        });
       } else if (below == stage) {
-        std::ranges::transform(
-            made_.level.at(cell, stage), made_.threshold.at(cell, below).begin(),
-            [](int level) { return std::min(level + kGuessedStep, kNoThreshold - 1); });
+        std::ranges::transform(level, threshold.begin(), [](int it) {
+          return std::min(it + kGuessedStep, kNoThreshold - 1);
+        });
       }
     }
-    if (!has_switched) ++renewed_.unswitched_cells;
-  }
-
-  // False if most pixels have not switched.
-  bool measure_thresholds(unsigned cell, unsigned below, const Sums& sums) {
-    ConstantsPart& part = measured_.emplace_back(ConstantsPart{ConstantsPart::Kind::thresholds});
-    part.stage = below;
-    part.first_cell = part.last_cell = cell;
-    const std::span threshold = made_.threshold.at(cell, below);
-    std::size_t switched = 0;
-    for (std::size_t i = 0; i < pixels_; ++i) {
-      const int lower = made_.level.at(cell, below)[i];
-      const int upper = made_.level.at(cell, below + 1)[i];
-      const auto are_apart = [&](float in_noise) {
-        return static_cast<float>(upper - lower) >=
-               std::max(kLeastStep, in_noise * sums.signal_noise(i));
-      };
-      const std::uint16_t none = below == 0 ? kBadThreshold : kNoThreshold;
-      threshold[i] = are_apart(kLeastStepInNoise) ? (lower + upper) / 2 : none;
-      switched += are_apart(kSwitchInNoise) ? 1 : 0;
-    }
-    return 2 * switched >= pixels_;
-  }
-
-  // A pixel that an imported threshold puts in another stage has given no pedestal of this one.
-  // False if that is so of most.
-  bool check_levels(unsigned cell, unsigned stage, unsigned below) {
-    std::size_t strays = 0;
-    for (std::size_t i = 0; i < pixels_; ++i) {
-      const std::uint16_t threshold = made_.threshold.at(cell, below)[i];
-      const bool is_above = made_.level.at(cell, stage)[i] > threshold;
-      if (threshold == kBadThreshold || is_above == (stage > below)) continue;
-      pedestal_.at(cell, stage)[i] = kUnknown;
-      ++strays;
-    }
-    return 2 * strays <= pixels_;
+    return has_switched;
   }
 
   void set_offsets(unsigned position, unsigned cell) {
@@ -281,6 +308,9 @@ class Renewal {
   std::vector<std::uint64_t> levels_, squares_;
   std::vector<std::uint32_t> samples_;
   std::map<unsigned, std::vector<std::uint32_t>> bad_by_cell_;  // Of each cell that had that stage.
+  // An AGIPD's cells whose frames are not dark ones of the stage: those that may just be dead, and
+  // those that had light or did better with the pedestals that these replace.
+  std::size_t failed_cells_ = 0, spoilt_cells_ = 0;
 };
 
 }  // namespace

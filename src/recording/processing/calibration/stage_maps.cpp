@@ -7,6 +7,7 @@
 
 #include "base/nominal_gains.h"
 #include "processing/calibration/constants.h"
+#include "processing/calibration/thresholds.h"
 
 namespace trainline {
 namespace {
@@ -14,7 +15,8 @@ namespace {
 constexpr float kUnknown = std::numeric_limits<float>::quiet_NaN();
 
 // The arrays follow in the order of `Stored`, each from a multiple of 64 bytes. Release 0.2.0 wrote
-// zeros from `has_causes` on, and only the first four arrays.
+// zeros from `has_causes` on, and only the first four arrays. Releases up to 0.5.0 ended with the
+// exposures.
 struct alignas(64) Header {
   Supplement kind = Supplement::stage_maps;
   float nominal_adu_per_photon = 0;
@@ -46,6 +48,7 @@ struct Stored {
   Header header;
   StageMaps maps;
   std::array<std::span<const HiddenGain>, 2> hidden;
+  std::span<const std::uint16_t> given_thresholds;  // Empty if all are in force.
 };
 
 std::size_t padded(std::size_t bytes) { return (bytes + 63) / 64 * 64; }
@@ -54,7 +57,7 @@ std::optional<Stored> stored_in(const Shape& shape, const Bytes& constants) {
   std::span<const std::byte> rest = supplement_in(shape, constants, Supplement::stage_maps);
   if (rest.empty()) return std::nullopt;
   Stored stored;
-  auto& [header, maps, hidden] = stored;
+  auto& [header, maps, hidden, given_thresholds] = stored;
   check(rest.size() >= sizeof header, "stage maps have a header");
   std::memcpy(&header, rest.data(), sizeof header);
   rest = rest.subspan(sizeof header);
@@ -82,6 +85,11 @@ std::optional<Stored> stored_in(const Shape& shape, const Bytes& constants) {
     maps.modes[mode].unit = header.units[mode];
   }
   take(maps.exposures, header.exposures);
+  const unsigned cells_with_origins = rest.empty() ? 0 : header.level_cells;
+  take_planes(maps.least_step, cells_with_origins, shape.stages());
+  maps.level_origin = {cells_with_origins, shape.stages(), 1};
+  take(maps.level_origin.values, std::size_t{cells_with_origins} * shape.stages());
+  take(given_thresholds, rest.empty() ? 0 : maps.threshold.values.size());
   normal.nominal_adu_per_photon = header.nominal_adu_per_photon;
   if (header.has_imported_thresholds != 0) {
     const unsigned cells = header.imported_threshold_cells;
@@ -109,8 +117,19 @@ enum class Untold : std::uint8_t { none, later, all };
 // that, so that the gains need no axis of cells to hide them.
 using BadThresholds = CellPlanes<std::vector<Untold>>;
 
-BadThresholds bad_thresholds_in(const StageConstants& constants) {
-  const auto& threshold = constants.threshold;
+using Thresholds = CellPlanes<std::vector<std::uint16_t>>;
+
+Thresholds all_in_force(const StageConstants& constants) {
+  Thresholds all = constants.threshold;
+  for (unsigned cell = 0; cell < all.cells; ++cell) {
+    for (unsigned below = 0; below < 2; ++below) {
+      std::ranges::copy(thresholds_in_force(constants, cell, below), all.at(cell, below).begin());
+    }
+  }
+  return all;
+}
+
+BadThresholds bad_thresholds_in(const StageConstants& constants, const Thresholds& threshold) {
   const std::size_t pixels = threshold.pixels;
   BadThresholds bad{threshold.cells, 1, pixels, std::vector<Untold>(threshold.cells * pixels)};
   std::span<const Untold> usual;
@@ -190,8 +209,12 @@ void copy_stored(const Stored& stored, StageConstants& made) {
     gain.values.resize(gain.pixels * gain.planes * gain.cells);
   }
   made.threshold = copy_of(maps.threshold);
+  std::ranges::copy(stored.given_thresholds, made.threshold.values.begin());
   made.level = copy_of(maps.level);
+  made.least_step = copy_of(maps.least_step);
+  made.level_origin = copy_of(maps.level_origin);
   made.imported_threshold_cells = maps.imported_threshold_cells;
+  if (made.level_origin.cells == 0) recover_level_origins(made);
   made.file_mask = copy_of(maps.file_mask);
   // Releases up to 0.4.0 masked a pixel in all cells for a bad threshold in one.
   std::ranges::transform(maps.flaws, made.flaws.begin(), [](auto it) { return it & ~kBadGain; });
@@ -263,6 +286,9 @@ ThresholdOrigin StageArrays<Array>::threshold_origin(unsigned cell, unsigned bel
   using enum ThresholdOrigin;
   if (!threshold.covers(cell)) return absent;
   const auto has_level = [&](unsigned stage) {
+    if (level_origin.covers(cell) && level_origin.at(cell, stage).front().is_superseded) {
+      return false;
+    }
     return level.covers(cell) && level.at(cell, stage).front() != 0;
   };
   if (has_level(below) && has_level(below + 1)) return measured;
@@ -305,6 +331,28 @@ const ModeArrays<ViewOf>* StageMaps::for_frame(const Shape& shape, unsigned cell
   return arrays.gain.covers(cell) && arrays.has_pedestals(cell, 0) ? &arrays : nullptr;
 }
 
+bool StageMaps::is_mostly_blind(const Shape& shape, unsigned cell, GainMode mode) const {
+  const ModeArrays<ViewOf>& arrays = modes[mode_index(shape, mode).value()];
+  const std::span pedestal = arrays.pedestal.at(cell, 0), gain = arrays.gain.at(cell, 0);
+  const auto blind_are_over_one_in = [&](std::size_t parts, std::size_t step) {
+    std::size_t wanted = 0, blind = 0;
+    for (std::size_t i = 0; i < pedestal.size(); i += step) {
+      if (file_mask.cells != 0 && file_mask.at(cell, 0)[i] != 0) continue;
+      const bool is_told =
+          shape.planes() == 1 || are_sound(threshold.at(cell, 0)[i], threshold.at(cell, 1)[i]);
+      // A nominal gain is missing where the gain file masks the pixel.
+      const bool has_gain = arrays.unit == GainUnit::nominal || !std::isnan(gain[i]);
+      ++wanted;
+      blind += is_told && has_gain && !std::isnan(pedestal[i]) ? 0 : 1;
+    }
+    return parts * blind > wanted;
+  };
+  // A sample settles it for nearly every frame. Its step takes it across the columns as well.
+  constexpr std::size_t kSampledPixels = 61;
+  return blind_are_over_one_in(4, (pedestal.size() / kSampledPixels) | 1U) &&
+         blind_are_over_one_in(2, 1);
+}
+
 std::optional<StageMaps> stage_maps_in(const Shape& shape, const Bytes& constants) {
   const std::optional<Stored> stored = stored_in(shape, constants);
   return stored ? std::optional(stored->maps) : std::nullopt;
@@ -313,7 +361,10 @@ std::optional<StageMaps> stage_maps_in(const Shape& shape, const Bytes& constant
 Bytes encode_constants(const Shape& shape, const StageConstants& constants, double adu_per_photon) {
   const auto& [normal, high] = constants.modes;
   std::array gains{normal.gain, high.gain};
-  const BadThresholds bad = bad_thresholds_in(constants);
+  const Thresholds threshold = all_in_force(constants);
+  std::span<const std::uint16_t> given_thresholds = constants.threshold.values;
+  if (threshold.values == constants.threshold.values) given_thresholds = {};
+  const BadThresholds bad = bad_thresholds_in(constants, threshold);
   const std::array hidden{hide_masked(constants, bad, gains[0]),
                           hide_masked(constants, bad, gains[1])};
   const std::vector<std::uint32_t> mask = pixel_mask_of(constants, bad);
@@ -344,7 +395,7 @@ Bytes encode_constants(const Shape& shape, const StageConstants& constants, doub
   const std::array parts{std::as_bytes(std::span(&header, 1)),
                          bytes(normal.pedestal.values),
                          bytes(gains[0].values),
-                         bytes(constants.threshold.values),
+                         bytes(threshold.values),
                          bytes(constants.level.values),
                          bytes(high.pedestal.values),
                          bytes(gains[1].values),
@@ -352,7 +403,10 @@ Bytes encode_constants(const Shape& shape, const StageConstants& constants, doub
                          bytes(constants.flaws),
                          bytes(hidden[0]),
                          bytes(hidden[1]),
-                         bytes(constants.exposures)};
+                         bytes(constants.exposures),
+                         bytes(constants.least_step.values),
+                         bytes(constants.level_origin.values),
+                         bytes(given_thresholds)};
   return join_constants(shape, constants.offsets, {relative_gain, constants.noise, mask}, parts);
 }
 
@@ -363,7 +417,8 @@ StageConstants decode_constants(const Shape& shape, const Bytes& constants, doub
   made.cells = std::move(cells);
   for (auto& mode : made.modes) mode.pedestal = mode.gain = {0, shape.stages(), pixels};
   made.threshold = {0, 2, pixels};
-  made.level = {0, shape.stages(), pixels};
+  made.level = made.least_step = {0, shape.stages(), pixels};
+  made.level_origin = {0, shape.stages(), 1};
   made.file_mask = {0, 1, pixels};
   made.flaws.resize(pixels);
   made.offsets.resize(shape.frames * shape.frame_words());

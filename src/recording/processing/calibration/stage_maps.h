@@ -96,13 +96,24 @@ inline bool are_sound(std::uint16_t lower, std::uint16_t upper) {
 // Whether most pixels of that plane have a threshold.
 bool has_thresholds(std::span<const std::uint16_t> plane);
 
+// Of one cell's levels in one stage. Stored as it is.
+struct LevelOrigin {
+  bool is_measured = false;
+  bool gave_pedestals = false;  // Those in use are from the same frames.
+  bool is_superseded = false;   // Thresholds were imported since, so these make none.
+
+  static LevelOrigin of_dark_run() { return {.is_measured = true, .gave_pedestals = true}; }
+};
+
 template <template <class> class Array>
 struct StageArrays {
   std::array<ModeArrays<Array>, 2> modes;  // Normal gain, and a JUNGFRAU's high gain.
   // AGIPD only. A pixel's stage is the number of these two that its gain signal is above.
   CellPlanes<Array<std::uint16_t>> threshold;
-  // AGIPD only: the gain signal in each stage's dark run, or 0 if there has been none.
+  // AGIPD only: the gain signal in each stage's dark run, or 0 if none bears on the thresholds.
   CellPlanes<Array<std::uint16_t>> level;
+  CellPlanes<Array<std::uint16_t>> least_step;  // For each level. See thresholds.h.
+  CellPlanes<Array<LevelOrigin>> level_origin;  // One for each plane of them.
   unsigned imported_threshold_cells = 0;  // So many of the first, or ConstantsPart::kEveryCell.
   // Why pixels are masked, which renewing one of the causes needs to know.
   Array<std::uint8_t> flaws;  // By pixel: the mask bits from the last dark run.
@@ -125,9 +136,13 @@ struct StageMaps : StageArrays<ViewOf> {
                                                     GainMode mode) const;
   [[nodiscard]] bool fits_exposure(const Shape& shape, unsigned cell, unsigned stage,
                                    GainMode mode) const;
+  // Whether most pixels of a frame that they fit are masked for want of a sound constant.
+  // Those that the user has masked do not count.
+  [[nodiscard]] bool is_mostly_blind(const Shape& shape, unsigned cell, GainMode mode) const;
 };
 
-// One module's constants while they are made. The masks have not been applied to the gains.
+// One module's constants while they are made. The masks have not been applied to the gains, and
+// imported thresholds are as they were given.
 struct StageConstants : StageArrays<VectorOf> {
   std::vector<std::uint16_t> offsets;  // By frame position, for every word of a frame.
   std::vector<float> noise;            // By pixel, in the first stage.

@@ -7,6 +7,7 @@
 #include "base/nominal_gains.h"
 #include "processing/calibration/constants.h"
 #include "processing/calibration/jungfrau.h"
+#include "processing/calibration/thresholds.h"
 
 namespace trainline {
 namespace {
@@ -63,9 +64,19 @@ void renew_thresholds(const Shape& shape, const FloatPlanes& given, StageConstan
                          [](float it) { return std::isfinite(it) ? as_word(it) : kBadThreshold; });
   const unsigned cells = given.cells == 1 ? ConstantsPart::kEveryCell : given.cells;
   made.imported_threshold_cells = std::max(made.imported_threshold_cells, cells);
-  // The next dark run would make thresholds of these.
-  std::fill_n(made.level.values.begin(),
-              std::min(cells, made.level.cells) * made.level.planes * made.level.pixels, 0);
+  for (unsigned cell = 0; cell < std::min(cells, made.level.cells); ++cell) {
+    supersede_levels(made, cell);
+  }
+}
+
+// Notes which dark runs' pedestals these replace.
+void disown_levels(const FloatPlanes& pedestal, StageConstants& made) {
+  for (unsigned cell = 0; cell < made.level.cells && pedestal.covers(cell); ++cell) {
+    for (unsigned stage = 0; stage < pedestal.planes; ++stage) {
+      made.level_origin.at(cell, stage).front().gave_pedestals &=
+          !has_values(pedestal.at(cell, stage));
+    }
+  }
 }
 
 void set_offsets(const Shape& shape, const FloatPlanes& pedestal, StageConstants& made) {
@@ -152,8 +163,13 @@ void renew(const Shape& shape, ImportedArrays arrays, StageConstants& constants)
   }
   if (arrays.pedestal.cells != 0) {
     const bool gives_offsets = arrays.gives_offsets();
+    disown_levels(arrays.pedestal, constants);
     renew_pedestals(shape, std::move(arrays.pedestal), mode.pedestal);
     if (gives_offsets) set_offsets(shape, mode.pedestal, constants);
+  }
+  // Thresholds that were given for all cells may be in force in only some.
+  if (std::ranges::any_of(constants.level_origin.values, &LevelOrigin::gave_pedestals)) {
+    widen_to_cell(shape, constants.threshold, constants.level.cells - 1, kNoThreshold);
   }
 }
 
@@ -201,7 +217,9 @@ std::vector<ConstantsPart> parts_of(const Shape& shape, const StageConstants& co
       if (constants.knows_threshold(cell, below)) known.push_back(cell);
     }
     // A few dead cells are only masked.
-    const auto is_alive = [&](unsigned cell) { return has_thresholds(threshold.at(cell, below)); };
+    const auto is_alive = [&](unsigned cell) {
+      return has_thresholds(thresholds_in_force(constants, cell, below));
+    };
     if (2 * std::ranges::count_if(known, is_alive) < std::ssize(known)) continue;
     for (const unsigned cell : known)
       list.add({.kind = thresholds, .stage = below}, cell, threshold.cells);

@@ -1,0 +1,104 @@
+#include "processing/calibration/thresholds.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace trainline {
+namespace {
+
+constexpr float kLeastStep = 30;  // In ADU.
+constexpr float kLeastStepInNoise = 6;
+
+// A bad upper threshold costs only the later stages.
+std::uint16_t no_threshold_above(unsigned below) {
+  return below == 0 ? kBadThreshold : kNoThreshold;
+}
+
+int step_above(const StageConstants& constants, unsigned cell, unsigned below, std::size_t pixel) {
+  return constants.level.at(cell, below + 1)[pixel] - constants.level.at(cell, below)[pixel];
+}
+
+}  // namespace
+
+std::uint16_t least_step_for(float noise) {
+  return std::lrint(std::clamp<float>(kLeastStepInNoise * noise, kLeastStep, UINT16_MAX));
+}
+
+bool are_apart(const StageConstants& constants, unsigned cell, unsigned below, std::size_t pixel) {
+  const auto& least = constants.least_step;
+  return constants.level.at(cell, below)[pixel] != 0 &&
+         step_above(constants, cell, below, pixel) >=
+             std::max(least.at(cell, below)[pixel], least.at(cell, below + 1)[pixel]);
+}
+
+void measure_thresholds(StageConstants& constants, unsigned cell, unsigned below) {
+  const std::span threshold = constants.threshold.at(cell, below);
+  const std::span lower = constants.level.at(cell, below);
+  const std::span upper = constants.level.at(cell, below + 1);
+  for (std::size_t i = 0; i < threshold.size(); ++i) {
+    threshold[i] = are_apart(constants, cell, below, i) ? (lower[i] + upper[i]) / 2
+                                                        : no_threshold_above(below);
+  }
+}
+
+std::vector<std::uint16_t> thresholds_in_force(const StageConstants& constants, unsigned cell,
+                                               unsigned below) {
+  const std::span given = constants.threshold.at(cell, below);
+  std::vector<std::uint16_t> in_force(given.begin(), given.end());
+  if (!constants.level.covers(cell) ||
+      constants.threshold_origin(cell, below) != ThresholdOrigin::imported) {
+    return in_force;
+  }
+  for (const unsigned stage : {below, below + 1}) {
+    const LevelOrigin origin = constants.level_origin.at(cell, stage).front();
+    if (origin.is_superseded && !origin.gave_pedestals) continue;  // Nothing in use rests on them.
+    const std::span level = constants.level.at(cell, stage);
+    const std::span least_step = constants.least_step.at(cell, stage);
+    for (std::size_t i = 0; i < given.size(); ++i) {
+      if (level[i] == 0 || given[i] == kBadThreshold) continue;
+      const int room = stage == below ? given[i] - level[i] : level[i] - given[i];
+      if (2 * room < least_step[i]) in_force[i] = no_threshold_above(below);
+    }
+  }
+  return in_force;
+}
+
+void supersede_levels(StageConstants& constants, unsigned cell) {
+  for (unsigned stage = 0; stage < constants.level.planes; ++stage) {
+    constants.level_origin.at(cell, stage).front().is_superseded = true;
+  }
+  // Three levels that lie apart were the three stages, even if the gain signals have moved since.
+  for (std::size_t i = 0; i < constants.level.pixels; ++i) {
+    if (!are_apart(constants, cell, 0, i) || !are_apart(constants, cell, 1, i)) continue;
+    for (unsigned stage = 0; stage < constants.level.planes; ++stage) {
+      constants.level.at(cell, stage)[i] = 0;
+    }
+  }
+}
+
+void recover_level_origins(StageConstants& constants) {
+  const auto& level = constants.level;
+  widen(constants.least_step, level.cells, least_step_for(0));
+  widen(constants.level_origin, level.cells, {});
+  for (unsigned cell = 0; cell < level.cells; ++cell) {
+    for (unsigned stage = 0; stage < level.planes; ++stage) {
+      if (level.at(cell, stage).front() == 0) continue;
+      constants.level_origin.at(cell, stage).front() = LevelOrigin::of_dark_run();
+    }
+    for (unsigned below = 0; below < 2; ++below) {
+      if (constants.threshold_origin(cell, below) != ThresholdOrigin::measured) continue;
+      // Either stage may have been the noisy one, so both must be measured again.
+      for (std::size_t i = 0; i < level.pixels; ++i) {
+        if (constants.threshold.at(cell, below)[i] != no_threshold_above(below) ||
+            !are_apart(constants, cell, below, i)) {
+          continue;
+        }
+        const auto too_far = static_cast<std::uint16_t>(step_above(constants, cell, below, i) + 1);
+        constants.least_step.at(cell, below)[i] = too_far;
+        constants.least_step.at(cell, below + 1)[i] = too_far;
+      }
+    }
+  }
+}
+
+}  // namespace trainline

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "processing/calibration/stage_maps.h"
+
+// An AGIPD's threshold holds for a pixel only if the dark frames of the stages on both sides lie
+// clear of it. That is worked out from what each dark run measured, so their order cannot matter.
+namespace trainline {
+
+// How far a level with this RMS must be from that of another stage.
+std::uint16_t least_step_for(float noise);
+// Whether the level of the next stage is far enough above that of `below`, for the RMS of both.
+bool are_apart(const StageConstants& constants, unsigned cell, unsigned below, std::size_t pixel);
+// Puts them midway between the levels.
+void measure_thresholds(StageConstants& constants, unsigned cell, unsigned below);
+// The thresholds above a stage, without the imported ones that a dark run in use speaks against.
+std::vector<std::uint16_t> thresholds_in_force(const StageConstants& constants, unsigned cell,
+                                               unsigned below);
+// For the levels of a cell whose thresholds have just been imported.
+void supersede_levels(StageConstants& constants, unsigned cell);
+// For constants of releases up to 0.5.0, which kept only the levels and the verdicts.
+void recover_level_origins(StageConstants& constants);
+
+}  // namespace trainline
