@@ -6,8 +6,8 @@
 
 **Cause.** `verify` counted the pieces in written-off folders, which are still read. The advice had no condition, and the others begin to copy only after `patience_s`.
 
-**Fix.** `verify` judges each range without those folders too, and fails while that changes its finding. The advice says to wait for it.
+**Fix.** `verify` judges each range without those folders too, and fails while that changes its finding. `status` says to keep the folder while any range depends on the node or has a recorded loss.
 
-**Test.** `test_verify_passes_only_once_written_off_folders_can_be_emptied`. The finder's script now stops where it demands that `verify` pass.
+**Test.** `test_verify_passes_only_once_written_off_folders_can_be_emptied` and `test_written_off_copies.py`. The finder's script now stops where it demands that `verify` pass.
 
 **Cost.** `verify` fails for as long as the repair takes.

@@ -366,7 +366,7 @@ unsigned Reconciler::trains_at_once(RangeKey range) const {
   const bool yields = !is_urgent && !closing_.empty();
   if (!spare_.beam_is_on() && !yields) return Rebuilder::kMostTrainsAtOnce;
   if ((yields && spare_.beam_is_on()) || context_.store.backlog() > kYieldAtBacklog) return 0;
-  return std::max(is_urgent ? 2U : 1U, context_.rebuilder.trains_beside_beam());
+  return std::max(is_urgent ? 2U : 1U, context_.rebuilder.trains_beside_beam(range));
 }
 
 }  // namespace trainline

@@ -4,7 +4,7 @@ import subprocess
 
 from membership.test_maintenance import await_trains
 
-from devices.test_known_arrays import SPECTRA, changing_spectra
+from devices.spectra import SPECTRA, changing_spectra
 from trainline_check.rig import faults
 
 

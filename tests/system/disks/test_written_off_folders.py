@@ -15,7 +15,7 @@ def test_verify_passes_only_once_written_off_folders_can_be_emptied(rig):
     wait_for("the write-off", lambda: hall.cli(*write_off).code == 0)
     hall.launch(*gone)
     for node in gone:
-        expect.warning(hall, "wait until `trainline verify` passes", node)
+        expect.warning(hall, "its folder was written off", node)
     wait_for("verify to pass", lambda: hall.cli("verify", run.run).code == 0, 120, 1)
     hall.cli("down", *gone).ok()
     for node in gone:

@@ -124,6 +124,13 @@ def test_a_lossless_run_is_counted_with_keys_that_were_stated_later(rig, tmp_pat
     with pytest.raises(trainline.Invalid, match="no gains"):
         trainline.open_run(tmp_path / "stored").frames(run["first_train"], calibrated=True)
 
+    spec_with(rig, KEYS).write(hall.cli.config, rig.base_port)
+    assert first_counts(hall, run, tmp_path / "counts", "--as", "photons") == [3, stages.UNKNOWN, 0]
+    counted = trainline.open_run(tmp_path / "counts").frames(run["first_train"], calibrated=True)
+    assert counted[0, 0, 0, 0] == 3
+    hall.cli.config.write_text(hall.cli.config.read_text().replace("photon = 100", "photon = 50"))
+    assert hall.cli("fetch", run["run"], tmp_path / "counts", "--as", "photons").code == 2
+
 
 def test_no_master_file_is_written_until_the_detector_is_described(rig, tmp_path):
     hall = calibrated_hall(rig, [], beam(1.0))

@@ -20,6 +20,7 @@ def test_a_source_cannot_make_a_run_that_keeps_spots_unreadable(rig):
     name = "HLS_DET_AGIPD1M-1/KEEP/0CH0:output"
     hall, connection = start(rig, "")
     hall.take_dark()
+    hall.state_thresholds()
     with hall.cli.config.open("a") as config:
         config.write(camera(1, name))
     started = hall.cli("run", "start", "--keep", "spots", "--trains", 1)

@@ -4,7 +4,7 @@ import device_halls
 import expect
 import pytest
 from catalog.small_halls import happens
-from devices.test_known_arrays import SPECTRA, changing_spectra
+from devices.spectra import SPECTRA, changing_spectra
 from membership.test_maintenance import await_trains
 
 from storage.test_full_disks import MB, MOTOR, on_small_disks

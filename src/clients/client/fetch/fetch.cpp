@@ -70,6 +70,7 @@ class Fetch {
     if (phase_ != Phase::trains) return false;
 
     const Run& run = context_.session.run(context_.run);
+    leave_trains_without_values(run);
     const TrainId end = wanted_end();
     retry_frames(run);
     cut_frames(run, end);
@@ -164,7 +165,7 @@ class Fetch {
     if (!selection.as_photons) return true;
     for (const auto& [module, constants] : context_.constants) {
       context_.calibrators[module] = std::make_shared<const Calibrator>(
-          settings.shape, module, constants, settings.processing, settings.conversion);
+          settings.shape, module, constants, settings.processing, context_.settings().conversion);
     }
     return true;
   }
@@ -187,6 +188,10 @@ class Fetch {
     if (!(records_devices || may_record_devices) || is_sealed_or_stuck_ || (so_far_ && are_due)) {
       return run.undecided;
     }
+    return end_of_values(run);
+  }
+
+  [[nodiscard]] TrainId end_of_values(const Run& run) const {
     TrainId end = std::max(run.unread, frames_end_);
     while (end < run.undecided && run.is_placed(run.range_of(end).index)) {
       end = run.range_last(run.range_of(end).index) + run.step();
@@ -215,6 +220,17 @@ class Fetch {
     Retry& retry = retries_[ended.id()];
     retry.after = whole_batches_ + retry.gap;
     retry.gap *= 2;
+  }
+
+  // A fetch of the trains so far leaves to a later one those whose values are late.
+  void leave_trains_without_values(const Run& run) {
+    Session& session = context_.session;
+    if (!so_far_ || is_track(run.id) || session.host().now() < values_due_) return;
+    const bool may_have_first_to_come =
+        recording_fingerprint(session.config().devices) != 0 && !session.mirror().in_contact();
+    if (run.unread != run.first || may_have_first_to_come) {
+      so_far_ = std::min(*so_far_, end_of_values(run));
+    }
   }
 
   void cut_frames(const Run& run, TrainId end) {

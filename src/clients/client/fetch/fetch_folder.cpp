@@ -120,10 +120,7 @@ Manifest manifest_for(const Session& session, RunId id, const FetchOptions& opti
     const std::string misfit =
         why_gains_misfit(*session.catalog().find(settings.dark_run), counted);
     if (!misfit.empty()) refuse("the photons of run {} cannot be counted: {}", raw(id), misfit);
-    if (counted.conversion != settings.conversion) {
-      refuse("the photons of run {} cannot be counted: it began without {}", raw(id),
-             settings.unstated.keys());
-    }
+    manifest.conversion = counted.conversion;
   }
   if (options.as_photons && !settings.needs_constants()) {
     refuse("run {} was recorded without constants, so its photons cannot be counted", raw(id));

@@ -1,9 +1,8 @@
-"""Open bugs of a fetch during a control outage. See docs/known-issues.md."""
+"""A fetch during a control outage."""
 
 import subprocess
 
 import h5py
-from storage.test_known_survival import known, require
 
 from reading.test_fetch_in_mid_run import saved_in_a_row, with_recorded_motor
 from trainline_check.rig import faults
@@ -19,7 +18,6 @@ def known_positions(folder):
     return found
 
 
-@known("after a while the fetch takes all decided trains, with or without their values")
 def test_a_fetch_calls_no_value_unknown_that_is_on_its_way_to_the_catalog(rig):
     hall = with_recorded_motor(rig)
     hall.record()
@@ -33,4 +31,4 @@ def test_a_fetch_calls_no_value_unknown_that_is_on_its_way_to_the_catalog(rig):
         wait_for("another fetch", lambda late=late: hall.cli("fetch", 1, late).code == 0)
         later = known_positions(late)
         wrong = [train for train, it in known_positions(early).items() if later.get(train, 0) > it]
-        require(not wrong, f"the run has the values of trains {wrong}")
+        assert not wrong, f"the run has the values of trains {wrong}"
