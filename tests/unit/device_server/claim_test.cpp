@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 
+#include <thread>
+
 namespace trainline::devices {
 namespace {
 
@@ -50,6 +52,15 @@ TEST(ProcessIdentity, IsOutlivedOnlyWithProof) {
   EXPECT_TRUE(self.has_outlived(other, true));
   other.folder = self.folder;
   EXPECT_TRUE(self.has_outlived(other, false));
+}
+
+TEST(ProcessIdentity, HasEndedIfAThreadHasItsNumberNow) {
+  const ProcessIdentity self = ProcessIdentity::this_process("mine");
+  ProcessIdentity other = ProcessIdentity::this_process("other");
+  std::jthread([&] {
+    other.pid = gettid();
+    EXPECT_TRUE(self.has_outlived(other, false));
+  }).join();
 }
 
 }  // namespace

@@ -21,7 +21,8 @@ constexpr std::size_t kMostPlacements = 500;  // The etcd relay takes 256 KiB.
 // Also if nobody has reaped it.
 bool has_ended(pid_t pid) {
   const auto handle = static_cast<int>(syscall(SYS_pidfd_open, pid, 0));
-  if (handle < 0) return errno == ESRCH;
+  // The last two say that a thread has the number now. Kernels differ in which they give.
+  if (handle < 0) return errno == ESRCH || errno == EINVAL || errno == ENOENT;
   const Descriptor process(handle, "pidfd_open");
   pollfd ended{.fd = process.get(), .events = POLLIN};
   return poll(&ended, 1, 0) == 1;
