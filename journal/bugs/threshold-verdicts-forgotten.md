@@ -13,3 +13,5 @@
 **Wrong guesses.** Dropping the pedestal at the import cannot be undone by better thresholds, and would drop imported pedestals too. Holding every old gain signal against new thresholds would refuse the import that the manual advises when the signals have moved, so three that lie apart are taken as proof of their stages.
 
 **Cost.** 138 MB more for an AGIPD module of 352 cells, and 92 MB more while an imported threshold is overruled. A pixel whose dark run of stage 1 contradicts its imported lower threshold now loses stage 0 too. What 0.5.0 had already forgotten cannot be recovered without new dark runs.
+
+**A hole in the fix.** For older constants it first asked for a step of 1 ADU more than a masked pixel had. A model that tested it saw drift unmask a third of those. No step is enough now, until both stages are measured again.

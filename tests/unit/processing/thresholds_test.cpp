@@ -16,6 +16,7 @@ TEST(Thresholds, APixelThatAnEarlierReleaseMaskedNeedsBothStagesMeasuredAgain) {
   for (const unsigned stage : {0, 1}) {
     EXPECT_EQ(thresholds_in_force(made, 0, 0), (std::vector<std::uint16_t>{6000, kBadThreshold}));
     std::ranges::fill(made.least_step.at(0, stage), least_step_for(9));
+    made.level.at(0, stage)[1] += stage == 0 ? -4 : 4;  // Levels drift.
     measure_thresholds(made, 0, 0);
   }
   EXPECT_EQ(thresholds_in_force(made, 0, 0), (std::vector<std::uint16_t>{6000, 5750}));

@@ -93,9 +93,8 @@ void recover_level_origins(StageConstants& constants) {
             !are_apart(constants, cell, below, i)) {
           continue;
         }
-        const auto too_far = static_cast<std::uint16_t>(step_above(constants, cell, below, i) + 1);
-        constants.least_step.at(cell, below)[i] = too_far;
-        constants.least_step.at(cell, below + 1)[i] = too_far;
+        constants.least_step.at(cell, below)[i] = UINT16_MAX;
+        constants.least_step.at(cell, below + 1)[i] = UINT16_MAX;
       }
     }
   }
