@@ -4,7 +4,7 @@
 
 **Cause.** Every node stores a range's device values with its ledger, up to 48 MB, and nothing counted them until they were written.
 
-**Fix.** A node keeps room for the values that the catalog holds of its unsealed ranges, and reports its room less that. So tables, repair and the forecast all see it. The forecast adds what the next trains' values take.
+**Fix.** A node keeps room for the values that the catalog holds of its unsealed ranges, and reports its room less that. So tables, repair and the forecast all see it. The forecast adds what the next trains' values take, which is three times their size while the node's copy of the catalog has them too.
 
 **Test.** `test_a_run_with_recorded_arrays_ends_with_room_to_seal`.
 

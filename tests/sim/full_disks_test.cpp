@@ -9,6 +9,16 @@ namespace {
 
 class FullDisks : public Script {
  protected:
+  void shrink_unevenly(Hall& hall) {
+    Random& random = world.random;
+    shrink_disks(hall);
+    const unsigned spread = random.pick({0U, 100U, 400U});
+    for (Disk& disk : hall.disks) {
+      const std::uint64_t room = *disk.capacity - disk.used_bytes() - reserve_of(hall.config);
+      *disk.capacity += room * random.between(0, spread) / 100;
+    }
+    hall.wait(1s);
+  }
   void expect_sealed_without_loss(Hall& hall, const trainline::Run& run) {
     EXPECT_TRUE(hall.await([&] { return run.finished(); }, kLimit));
     EXPECT_EQ(run.end_cause, EndCause::storage_full);
@@ -89,13 +99,7 @@ TEST_P(MovingModules, AreSealedOnFullDisksAtAnyRate) {
                            plan.config.detector.beat.period / 1ms,
                            plan.config.hall.trains_per_file));
   Hall& hall = open(plan);
-  shrink_disks(hall);
-  const unsigned spread = random.pick({0U, 100U, 400U});
-  for (Disk& disk : hall.disks) {
-    const std::uint64_t room = *disk.capacity - disk.used_bytes() - reserve_of(hall.config);
-    *disk.capacity += room * random.between(0, spread) / 100;
-  }
-  hall.wait(1s);
+  shrink_unevenly(hall);
   const trainline::Run& run = start(StartRequest{});
   while (pauses && !run.last && !world.failed()) {
     hall.wait(random.between(1s, 3s));
@@ -105,6 +109,33 @@ TEST_P(MovingModules, AreSealedOnFullDisksAtAnyRate) {
   expect_sealed_without_loss(hall, run);
 }
 
+using CrowdedNodes = FullDisks;
+
+TEST_P(CrowdedNodes, ThatKeepPausingLeaveRoomToSeal) {
+  Plan plan = small_hall();
+  Random& random = world.random;
+  plan.config.hall.storage = random.between(3, 6);
+  plan.config.detector.shape.modules = plan.config.hall.storage + random.between(1, 12);
+  plan.config.detector.beat.period = random.pick<Duration>({20ms, 50ms, 100ms, 200ms});
+  plan.config.hall.trains_per_file = random.pick({32U, 256U, 256U, 1000U});
+  plan.job_time = random.pick<Duration>({200us, 2ms, 10ms});
+  SCOPED_TRACE(fmt::format("{} modules on {} nodes, every {} ms, {} trains a file",
+                           plan.config.detector.shape.modules, plan.config.hall.storage,
+                           plan.config.detector.beat.period / 1ms,
+                           plan.config.hall.trains_per_file));
+  Hall& hall = open(plan);
+  shrink_unevenly(hall);
+  const trainline::Run& run = start(StartRequest{});
+  while (!run.last && !world.failed()) {
+    hall.wait(random.between(200ms, 3s));
+    if (run.last || run.tables.empty()) break;
+    suffer(pause(hall, storage_node(run.tables.back().modules[0])), random.between(1s, 2s));
+  }
+  expect_sealed_without_loss(hall, run);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, CrowdedNodes, kScriptSeeds);
+INSTANTIATE_TEST_SUITE_P(OnceUnsealed, CrowdedNodes, testing::Values(100, 118));
 INSTANTIATE_TEST_SUITE_P(Sim, FullDisks, kScriptSeeds);
 INSTANTIATE_TEST_SUITE_P(Sim, MovingModules, kScriptSeeds);
 INSTANTIATE_TEST_SUITE_P(OnceUnsealed, MovingModules,

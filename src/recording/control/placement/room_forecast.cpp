@@ -22,6 +22,9 @@ constexpr double kPhotonsCompression = 5.0;
 constexpr double kFramesPerHit = 4.0;
 constexpr double kIndexBytesPerFrame = 48;
 constexpr double kBytesPerFile = 16 << 10;
+// In the ledger, in the node's copy of the catalog, and in the room that is held to write that
+// anew.
+constexpr double kCopiesOfValues = 3;
 // Trains keep coming while the disks are measured, the reports travel and a decision takes effect.
 constexpr Duration kHeedingTime = 1s;
 // Fewer nodes have more to carry, so a run goes on without its fullest only for this much more
@@ -281,7 +284,7 @@ std::optional<RoomForecast> forecast_room(const Config& config, const Catalog& c
   // room that is kept for moving pieces.
   const double unheeded = trains_until_heeded(view, settings);
   const double on_any_node =
-      values.most * unheeded +
+      kCopiesOfValues * values.most * unheeded +
       source_bytes_on_one_node(catalog, settings, run, new_sources, unheeded);
   const std::map<unsigned, double> lent =
       rooms_of(config, view, *nodes, std::max(0.0, kept - constants));
