@@ -8,4 +8,6 @@
 
 **Tests.** `CrampedReceiver`, `test_a_paused_program_with_a_backlog_delays_no_frames` and `test_a_paused_builder_does_not_hold_all_of_a_storage_nodes_memory`.
 
+**Still open.** With memory for one piece, a node takes pieces from one builder at a time. If that is barely the beam's rate, the second that a pause costs is not made up: in the first report's hall, trains took 1.1 s at the pause, and 5 s a few seconds later.
+
 **Cost.** With sources, a node can hold one piece more than `storage_memory_gb`.
