@@ -226,7 +226,9 @@ Json trend(const Call& call) {
   };
   each_reading(call.arguments.at("property"), [&](const devices::Reading& reading) {
     follow_states(reading.time - 1ns);
-    if (before && starts.contains(reading.time) && works) trend.add(*before, NAN);
+    if (starts.contains(reading.time) && std::exchange(works, false) && before) {
+      trend.add(*before, NAN);
+    }
     follow_states(reading.time);
     before = reading.time;
     const auto* flag = std::get_if<bool>(&reading.value);
