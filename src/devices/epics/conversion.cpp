@@ -52,13 +52,23 @@ double fit(double number, const Field& field) {
   throw std::invalid_argument(fmt::format("is of a type that cannot hold {}", number));
 }
 
+// For an integer, an IOC would read "1e3" as 1, and "010" as 8.
+std::string as_checked(const std::string& text, const Field& field) {
+  if (field.form == Form::string || field.form == Form::enumerated || is_long_text(field)) {
+    return text;
+  }
+  const double number = std::strtod(text.c_str(), nullptr);
+  const bool is_whole = std::trunc(number) == number && std::abs(number) < kExactInDouble;
+  return is_whole ? fmt::format("{:.0f}", number) : text;
+}
+
 Encoded encode_text(const std::string& text, const Field& field) {
   const bool is_long = is_long_text(field);
   const std::size_t room = is_long ? field.count : ca::kStringBytes;
   if (text.size() >= room || text.find('\0') != std::string::npos) {
     throw std::invalid_argument(fmt::format("holds at most {} bytes, and no zero", room - 1));
   }
-  std::string bytes = text;
+  std::string bytes = as_checked(text, field);
   bytes.resize(is_long ? text.size() + 1 : room);
   return {is_long ? Form::byte : Form::string, is_long ? bytes.size() : 1, bytes, text};
 }

@@ -1,5 +1,7 @@
 """A write has finished only once its record has given the value to the hardware."""
 
+from contextlib import suppress
+
 import pytest
 from device_halls import await_value, trainline
 from epics_ioc import record
@@ -112,3 +114,12 @@ def test_a_bit_has_finished_only_once_its_word_is_output(rig, monkeypatch):
     with pytest.raises(trainline.Unknown, match="simulation"):
         devices["D"].set("volts", 0).wait()
     assert ioc.get("HARDWARE") == "4"
+
+
+def test_a_text_reaches_an_integer_as_the_number_that_was_checked(rig, monkeypatch):
+    database = record("longout", "V", VAL=0, PINI="YES")
+    ioc, _, devices = start(rig, monkeypatch, database, plain_table(v=writable("V", "text")))
+    for text, number in ("1e3", "1000"), ("010", "10"), ("7", "7"):
+        with suppress(trainline.Unknown):  # It reads back as another text.
+            devices["D"].set("v", text, timeout=60).wait()
+        assert ioc.get("V") == number
