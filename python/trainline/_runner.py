@@ -17,6 +17,10 @@ class Unconfirmed(Exception):
     """A command was not carried out, but has had an effect. Its outcome is unknown."""
 
 
+def _too_late(refusal: Refusal) -> Unconfirmed:
+    return Unconfirmed(f"{refusal}, but it has ended the command before it")
+
+
 def members_of(cls: type[Driver]) -> dict[str, Any]:
     """What the class defines or inherits. Driver's own defaults yield to every other base."""
     members = dict(vars(Driver))
@@ -73,9 +77,15 @@ class Runner:
         named = dict(zip(keywords, arguments[split:], strict=True))
         self._link.require_wanted()
         motion = _steps_left(method(*arguments[:split], **named))
-        if name == "stop":
+        has_stopped = name == "stop" and self._motion is not None
+        if has_stopped:
             self._cut_short("it was stopped")
-        underway = self._begin(motion)
+        try:
+            underway = self._begin(motion)
+        except Refusal as refusal:
+            if has_stopped:
+                raise _too_late(refusal) from None
+            raise
         if name == "stop" and not underway:
             self._rest()
         return underway
@@ -118,7 +128,7 @@ class Runner:
             underway = self._advance(motion)
         except Refusal as refusal:
             if replaces:
-                raise Unconfirmed(f"{refusal}, but it has ended the command before it") from None
+                raise _too_late(refusal) from None
             raise
         finally:
             if not self._motion:

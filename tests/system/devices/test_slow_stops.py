@@ -55,3 +55,26 @@ def test_a_command_that_a_stop_has_overtaken_waits_for_its_end(rig, earlier):
         if earlier != "impatient setting":
             command.result().wait()
         assert other.gain == (2 if earlier == "setting" else 1)
+
+
+def test_a_stop_that_refuses_after_it_has_ended_a_move_is_not_called_failed(rig):
+    class Stage(trainline.Driver):
+        target = trainline.Target()
+
+        def set_target(self, _):
+            while True:
+                yield 0.05
+
+        @trainline.command
+        def stop(self):
+            raise trainline.Refusal("the brake is stuck")
+            yield
+
+    hall, devices = device_halls.start(rig, table("S", "Stage"), modules=1)
+    devices.timeout = 60
+    with trainline.Server(hall.cli.config, "lab", Stage):
+        devices["S"].set("target", 1)
+        with pytest.raises(trainline.Unknown, match="has ended the command before it"):
+            devices["S"].stop()
+        with pytest.raises(trainline.Failed):
+            devices["S"].stop()
