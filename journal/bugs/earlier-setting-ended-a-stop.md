@@ -17,3 +17,5 @@ While a stop is underway, the server holds back whatever may have been given bef
 ## Cost
 
 Such a setting waits even if it would not have ended the stop.
+
+At first it could land after a setting that was given after the stop, which a model that reviewed this showed. It is now refused once a later command has run.

@@ -24,3 +24,5 @@ Giving the earlier value at every start was rejected: a restart of the server wo
 ## Cost
 
 A driver that reads a setting back with noise, and fails later in the same call, now waits for a user after a restart. A value from an earlier call that did not fail is still kept.
+
+The first version took a yielding command's later steps for jobs, and also went back to the earlier value with `confirm_settings = false`, where nobody is asked. A model that reviewed it switched a supply on in both ways. Such tables now keep the published value.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 
@@ -158,14 +159,16 @@ void HostedDevice::begin_call() {
 
 void HostedDevice::break_down(const std::string& cause, bool in_command) {
   spdlog::error("{}: {}", name_, cause);
+  in_command |= underway_.has_value();  // The job may have been one of its steps.
   const std::map<std::uint32_t, Value> before = before_call_;
   driver_.reset();
   ++generation_;
   const std::uint64_t changes = kept_.changes();
   for (const auto& entry : before) {
+    if (!group_.confirms_settings) break;  // Its driver would start with the earlier value unasked.
     kept_.change(entry.first, [&](Setting& it) { it.on_driver_failed(entry.second, in_command); });
   }
-  if (kept_.changes() != changes) hold_back(group_.confirms_settings);
+  if (kept_.changes() != changes) hold_back(true);
   show(Common::status, held_back_ ? cause + "; " + kept_.doubts() : cause);
   set_state(State::error);
   interrupt("its driver failed: " + cause);
@@ -185,14 +188,9 @@ void HostedDevice::submit(const CommandGate::Ticket& ticket, Command command) {
     return services_.settle(ticket, {Status::invalid, error.what()});
   }
   const CommandQueue::Kind kind = kind_of(group_, command);
-  enqueue({ticket, std::move(command), kind});
-}
-
-void HostedDevice::enqueue(CommandQueue::Entry entry) {
-  const CommandGate::Ticket ticket = entry.ticket;
-  const bool stops = entry.kind == CommandQueue::Kind::stop;
+  const bool stops = kind == CommandQueue::Kind::stop;
   std::unique_lock lock(mutex_);
-  const auto refused = queue_.push(std::move(entry), services_.uptime());
+  const auto refused = queue_.push({ticket, std::move(command), kind}, services_.uptime());
   const bool queued = refused.empty() || refused.back().entry.ticket != ticket;
   if (stops && queued) writer_.on_stop_arrived();
   lock.unlock();
@@ -214,7 +212,9 @@ void HostedDevice::run_next() {
   const bool could_end_a_later_stop =
       underway_ && underway_->is_stop && drives && !stops && queue_.may_precede_a_stop(*next);
   lock.unlock();
+  const bool has_waited = std::erase(awaiting_stop_, next->ticket) != 0;
   if (could_end_a_later_stop) return await_end_of_stop(std::move(*next));
+  if (drives && !stops && !has_waited) awaiting_stop_.clear();
   if (stops) writer_.await();  // For its mark.
   run(next->ticket, next->command);
   if (stops) writer_.on_stop_done();
@@ -226,8 +226,16 @@ void HostedDevice::await_end_of_stop(CommandQueue::Entry entry) {
   if (entry.command.deadline - services_.uptime() < kTimeToAnswer) {
     return writer_.refuse({std::move(entry), {Status::refused, "a later stop is still underway"}});
   }
-  services_.executor.post_after(kLookEvery, strand_,
-                                [this, entry = std::move(entry)] { enqueue(entry); });
+  awaiting_stop_.push_back(entry.ticket);
+  services_.executor.post_after(kLookEvery, strand_, [this, entry = std::move(entry)] {
+    if (std::ranges::count(awaiting_stop_, entry.ticket) == 0) {
+      return writer_.refuse({entry, {Status::refused, "a stop and a later command overtook it"}});
+    }
+    std::unique_lock lock(mutex_);
+    queue_.put_back(entry);
+    lock.unlock();
+    run_next();
+  });
 }
 
 std::string HostedDevice::lapse() const {

@@ -94,7 +94,6 @@ class HostedDevice final : public Context {
   void begin_call();
   void break_down(const std::string& cause, bool in_command = false);
 
-  void enqueue(CommandQueue::Entry entry);
   void run_next();
   void await_end_of_stop(CommandQueue::Entry entry);
   void run(const CommandGate::Ticket& ticket, const Command& command);
@@ -151,6 +150,7 @@ class HostedDevice final : public Context {
   std::string shown_doubts_;
   std::map<std::uint32_t, Value> before_call_;  // Settings that the present call has shown.
   std::optional<Action> underway_;
+  std::vector<CommandGate::Ticket> awaiting_stop_;  // Until a later command has overtaken them.
   DeviceLock lock_;
   bool watching_lock_ = false;
 

@@ -1,8 +1,10 @@
 """What a driver shows as it fails replaces no setting, and nothing is switched on unasked."""
 
+import device_halls
 import pytest
 from device_halls import await_value, trainline
 
+from devices.test_python_devices import table
 from devices.test_unreached_values import lab  # noqa: F401
 
 # ruff: noqa: F811 (the fixture)
@@ -29,6 +31,11 @@ class Supply(trainline.Driver):
     def off(self):
         self.volts = 0
         raise OSError("its output is dead")
+
+    @trainline.command
+    def slow_off(self):
+        yield 0.01
+        self.off()
 
 
 def trip(supply):
@@ -61,17 +68,27 @@ def test_a_restart_switches_no_tripped_supply_on(lab, chosen):
         assert (supply.state, supply.given) == ("ON", 120 if chosen is None else chosen)
 
 
-@pytest.mark.parametrize("chosen", [0, 120])
-def test_a_command_that_failed_part_way_leaves_the_choice_to_its_user(lab, chosen):
+@pytest.mark.parametrize(("command", "chosen"), [("off", 0), ("off", 120), ("slow_off", 0)])
+def test_a_command_that_failed_part_way_leaves_the_choice_to_its_user(lab, command, chosen):
     server, devices = lab
     supply = devices["S"]
     with server(Supply):
         supply.volts = 120
-        with pytest.raises(trainline.Unknown):
-            supply.off()
+        with pytest.raises((trainline.Unknown, trainline.Interrupted)):
+            supply.call(command).wait()
         with pytest.raises(trainline.Failed, match=r"once you set .*volts"):
             supply.reset()
         with pytest.raises(trainline.Refused, match=r"volts to 120.* or 0"):
             supply.volts = 50
         supply.volts = chosen
         assert (supply.state, supply.given) == ("ON", chosen)
+
+
+def test_a_supply_that_needs_no_confirmation_stays_off_after_a_trip(rig):
+    tables = table("S", "Supply", "confirm_settings = false")
+    hall, devices = device_halls.start(rig, tables, modules=1)
+    devices.timeout = 60
+    with trainline.Server(hall.cli.config, "lab", Supply):
+        trip(devices["S"])
+    with trainline.Server(hall.cli.config, "lab", Supply):
+        assert devices["S"].given == 0

@@ -11,7 +11,7 @@ from devices.test_device_order import give
 from devices.test_python_devices import table
 
 
-@pytest.mark.parametrize("earlier", ["setting", "impatient setting", "reset"])
+@pytest.mark.parametrize("earlier", ["setting", "impatient setting", "outdated setting", "reset"])
 def test_a_command_that_a_stop_has_overtaken_waits_for_its_end(rig, earlier):
     answers, is_down, steps = threading.Event(), threading.Event(), []
 
@@ -23,8 +23,8 @@ def test_a_command_that_a_stop_has_overtaken_waits_for_its_end(rig, earlier):
             answers.wait(120)
             self.state = "ERROR"
 
-        def set_gain(self, _):
-            yield 0.01
+        def set_gain(self, to):
+            return iter([0.01]) if to == 2 else None
 
         @trainline.command
         def stop(self):
@@ -35,7 +35,7 @@ def test_a_command_that_a_stop_has_overtaken_waits_for_its_end(rig, earlier):
     def act(timeout):
         if earlier == "reset":
             return devices.call("S", "reset", timeout=timeout)
-        return devices.set("S", "gain", 2, timeout=timeout if earlier == "setting" else 8)
+        return devices.set("S", "gain", 2, timeout=8 if "impatient" in earlier else timeout)
 
     hall, devices = device_halls.start(rig, table("S", "Supply"), modules=1)
     other = trainline.connect(hall.cli.config, timeout=60)["S"]
@@ -48,13 +48,18 @@ def test_a_command_that_a_stop_has_overtaken_waits_for_its_end(rig, earlier):
             answers.set()
             if earlier == "impatient setting":
                 assert isinstance(command.exception(), trainline.Refused | trainline.Unknown)
+            if earlier == "outdated setting":
+                stop.result()
+                other.set("gain", 3).wait()
         finally:
             answers.set()
             is_down.set()
         stop.result().wait()
-        if earlier != "impatient setting":
+        if earlier == "outdated setting":
+            assert isinstance(command.exception(), trainline.Refused)
+        elif earlier != "impatient setting":
             command.result().wait()
-        assert other.gain == (2 if earlier == "setting" else 1)
+        assert other.gain == {"setting": 2, "outdated setting": 3}.get(earlier, 1)
 
 
 def test_a_stop_that_refuses_after_it_has_ended_a_move_is_not_called_failed(rig):

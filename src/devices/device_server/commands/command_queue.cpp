@@ -24,8 +24,7 @@ std::vector<CommandQueue::Refused> CommandQueue::push(Entry entry, Duration upti
       if (moves) refused.push_back({std::move(*waiting), cancelled()});
       waiting = moves ? waiting_.erase(waiting) : std::next(waiting);
     }
-    const auto is_stop = [](const Entry& waiting) { return waiting.kind == Kind::stop; };
-    waiting_.insert(std::ranges::find_if_not(waiting_, is_stop), std::move(entry));
+    put_back(std::move(entry));
     return refused;
   }
 
@@ -53,6 +52,11 @@ std::optional<Outcome> CommandQueue::objection_to_move(const Entry& move) const 
   if (stopped <= 0s) outcome.cause = "its server has restarted since, and may have taken a stop";
   outcome.too_close_to_tell = move.command.given.latest > stopped;
   return outcome;
+}
+
+void CommandQueue::put_back(Entry entry) {
+  const auto is_stop = [](const Entry& waiting) { return waiting.kind == Kind::stop; };
+  waiting_.insert(std::ranges::find_if_not(waiting_, is_stop), std::move(entry));
 }
 
 std::optional<CommandQueue::Entry> CommandQueue::pop() {

@@ -33,6 +33,7 @@ class CommandQueue {
   // Returns the commands that will now never run. `entry` may be among them.
   [[nodiscard]] std::vector<Refused> push(Entry entry, Duration uptime);
   std::optional<Entry> pop();
+  void put_back(Entry entry);  // Ahead of all but stops.
   [[nodiscard]] bool may_precede_a_stop(const Entry& entry) const {
     return objection_to_move(entry).has_value();
   }
