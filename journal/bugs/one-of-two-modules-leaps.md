@@ -10,4 +10,4 @@
 
 **Wrong guess.** The lower median only moves the bug to IDs that are too low.
 
-**Cost.** None. A front-end reports about 2 s of its IDs' past, so after a longer stretch of wrong IDs the halves look alike, and the source's trains are still doubted.
+**Cost.** None.

@@ -8,4 +8,6 @@
 
 **Test.** `test_a_run_with_recorded_arrays_ends_with_room_to_seal`.
 
-**Cost.** Each storage node adds those values up twice a second.
+**Wrong guess.** The first fix let every array change with every train, without the limit that the catalog sets. A model that reviewed it saw still arrays end a run at 200 Hz with 96% of the disks free (`test_arrays_that_never_change_do_not_end_a_fast_run`).
+
+**Cost.** A run with many arrays can end with up to 300 MB unused on each node. Each storage node adds those values up twice a second.

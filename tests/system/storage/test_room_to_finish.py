@@ -2,9 +2,12 @@
 
 import device_halls
 import expect
+import numpy as np
 import pytest
 from catalog.small_halls import happens
+from device_halls import trainline
 from devices.test_known_arrays import SPECTRA, changing_spectra
+from devices.test_python_devices import table
 from membership.test_maintenance import await_trains
 
 from storage.test_full_disks import MB, MOTOR, on_small_disks
@@ -45,6 +48,24 @@ def test_a_run_with_recorded_arrays_ends_with_room_to_seal(rig):
         run = hall.record_when_ready().run
         wait_for("its end", lambda: listed(hall, run).get("end_cause") == "storage_full", 120)
         assert happens(lambda: listed(hall, run)["state"] == "finished", 15)
+
+
+class Still(trainline.Driver):
+    counts = trainline.Property(list)
+
+    def __init__(self):
+        self.counts = np.arange(8000.0)
+
+
+def test_arrays_that_never_change_do_not_end_a_fast_run(rig):
+    on_small_disks(rig, STORAGE, 1000 * MB)
+    tables = table("TABLE/{n}", "Still", "count = 96\nrecord = true")
+    sizes = SMALL | {"modules": 1, "frames": 1, "rate_hz": 200, "trains_per_file": 1000}
+    hall, _ = device_halls.start(rig, tables, **sizes)
+    with trainline.Server(hall.cli.config, "lab", Still):
+        wait_for("their values", lambda: hall.cli("get", "TABLE/95", "counts").code == 0)
+        run = hall.record_when_ready("--trains", 1500)
+        assert run.wait().get("end_cause") != "storage_full"
 
 
 def test_a_jungfraus_dark_run_is_refused_or_has_room_for_its_constants(rig):

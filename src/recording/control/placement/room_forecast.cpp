@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "catalog/layout.h"
+#include "catalog/range_size.h"
 #include "catalog/tracks.h"
 #include "config/addresses.h"
 #include "control/placement/last_trains.h"
@@ -25,6 +26,8 @@ constexpr double kBytesPerFile = 16 << 10;
 // In the ledger, in the node's copy of the catalog, and in the room that is held to write that
 // anew.
 constexpr double kCopiesOfValues = 3;
+// Of unsealed ranges. Further changes are not recorded (runs/readings_size.h).
+constexpr double kMostValueBytes = 2.0 * kMostLargeBytesInRange;
 // Trains keep coming while the disks are measured, the reports travel and a decision takes effect.
 constexpr Duration kHeedingTime = 1s;
 // Fewer nodes have more to carry, so a run goes on without its fullest only for this much more
@@ -284,7 +287,7 @@ std::optional<RoomForecast> forecast_room(const Config& config, const Catalog& c
   // room that is kept for moving pieces.
   const double unheeded = trains_until_heeded(view, settings);
   const double on_any_node =
-      kCopiesOfValues * values.most * unheeded +
+      kCopiesOfValues * std::min(values.most * unheeded, kMostValueBytes) +
       source_bytes_on_one_node(catalog, settings, run, new_sources, unheeded);
   const std::map<unsigned, double> lent =
       rooms_of(config, view, *nodes, std::max(0.0, kept - constants));
