@@ -10,6 +10,8 @@
 
 **Test.** `test_a_followed_folder_goes_on_after_a_stall_of_storage`.
 
+**Wrong guess.** That a second try has at least the trains of the first. With other nodes away it lacked some, and the fetch ended rather than replace the fuller files, as a model that tested it found. A try now replaces them only if it is whole.
+
 **Rejected.** Never giving up while following. Two storage nodes that stay dead would have held up the tables of all later trains.
 
 **Cost.** Each try at trains that stay out of reach holds the tables back for up to 12 s.

@@ -94,14 +94,14 @@ bool LocalUsers::lists(uid_t user) const {
   return user == 0 || std::ranges::count(listed_, user) != 0;
 }
 
-bool LocalUsers::runs_a_node(uid_t user) const {
-  return std::ranges::any_of(node_dirs_, std::bind_front(owns, user));
+bool LocalUsers::is_owner(uid_t user) const {
+  return owns(user, data_dir_) && std::ranges::any_of(node_dirs_, std::bind_front(owns, user));
 }
 
 // Root or a listed user may have started this node in another's hall.
 bool LocalUsers::admits(std::optional<uid_t> caller) const {
   return caller &&
-         (*caller == ::geteuid() || lists(*caller) || (lists(::geteuid()) && runs_a_node(*caller)));
+         (*caller == ::geteuid() || lists(*caller) || (lists(::geteuid()) && is_owner(*caller)));
 }
 
 bool LocalUsers::may_serve(uid_t user) const {
@@ -118,7 +118,7 @@ std::string LocalUsers::objection_to_server(int connection) const {
   const std::optional<uid_t> server = server_of(connection);
   if (!server) return std::generic_category().message(ECONNREFUSED);
   if (*server == ::geteuid()) return {};
-  if ((lists(::geteuid()) || runs_a_node(::geteuid())) && may_serve(*server)) return {};
+  if ((lists(::geteuid()) || is_owner(::geteuid())) && may_serve(*server)) return {};
   return fmt::format(
       "{}: it belongs to user {}. To share it, hall.users in {} must name {}; otherwise change "
       "hall.base_port",

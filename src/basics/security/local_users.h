@@ -37,7 +37,8 @@ class LocalUsers {
 
  private:
   [[nodiscard]] bool lists(uid_t user) const;
-  [[nodiscard]] bool runs_a_node(uid_t user) const;
+  // A node's folder alone may be a stranger's, or that of a user who is no longer listed.
+  [[nodiscard]] bool is_owner(uid_t user) const;
 
   std::vector<uid_t> listed_;
   std::filesystem::path data_dir_;  // Whoever owns it, or a node's folder in it, runs the hall.

@@ -119,14 +119,16 @@ class Bridge final : public Node {
   void enrol(Parts envelope) {
     std::vector<std::string> name;
     for (const zmq::message_t& part : envelope) name.push_back(part.to_string());
-    if (auto same = clients_.extract(name_of_request_before(name))) {
-      same.key() = name;
-      clients_.insert(std::move(same));
-    }
-    if (clients_.size() >= kMostClients) {
-      std::erase_if(clients_, [](const auto& entry) { return entry.second.envelope.empty(); });
-    }
-    if (clients_.size() < kMostClients) clients_[name].envelope = std::move(envelope);
+    const auto before = clients_.find(name_of_request_before(name));
+    const bool has_the_newest = before != clients_.end() && before->second.had == fetched_;
+    std::erase_if(clients_, [this](const auto& entry) {
+      return entry.second.envelope.empty() &&
+             (entry.second.had != fetched_ || clients_.size() >= kMostClients);
+    });
+    if (clients_.size() >= kMostClients) return;
+    Client& client = clients_[name];
+    client.envelope = std::move(envelope);
+    if (has_the_newest) client.had = fetched_;
   }
 
   bool is_wanted() {

@@ -66,3 +66,28 @@ def test_a_followed_folder_goes_on_after_a_stall_of_storage(rig, tmp_path):
     later = run.first + round((time.time() - run.trigger_of(run.first)) * hall.spec.rate_hz)
     wait_for("later trains", lambda: later in run.history.heard())
     assert happens(lambda: later in trainline.open_run(folder, partial=True).trains, 15)
+
+
+def test_a_followed_fetch_outlasts_two_outages_that_hide_different_modules(rig, tmp_path):
+    sizes = SMALL | {"builders": 1, "storage": 4, "modules": 4}
+    hall, folder = science.start(rig, trains_per_file=4096, **sizes), tmp_path / "out"
+    run = hall.record()
+    follower = science.begin(rig, hall, "fetch", run.run, folder, "--follow")
+    wait_for("short files", lambda: paths_in(folder, archives.FRAMES))
+    follower.send_signal(signal.SIGSTOP)
+    await_trains(run, 30)
+    faults.kill(hall, "storage-2", "storage-3")
+    time.sleep(5)
+    follower.send_signal(signal.SIGCONT)
+    time.sleep(18)  # It gives a batch up after 12 s.
+    follower.send_signal(signal.SIGSTOP)
+    faults.kill(hall, "storage-0", "storage-1")
+    hall.launch("storage-2", "storage-3")
+    time.sleep(3)
+    follower.send_signal(signal.SIGCONT)
+    time.sleep(25)
+    hall.revive("storage-0", "storage-1")
+    wait_for("the stop", lambda: hall.cli("run", "stop").code == 0)
+    assert follower.wait(120) == 0
+    hall.cli("verify", folder).ok()
+    assert not (folder / "changed").exists()

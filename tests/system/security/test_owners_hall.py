@@ -1,5 +1,6 @@
 """A hall on one machine stays its owner's as nodes restart and disks come."""
 
+import shutil
 import stat
 
 from catalog.small_halls import record, tiny
@@ -39,3 +40,10 @@ def test_a_disk_that_is_mounted_on_a_running_nodes_folder_is_closed_to_others(ri
     record(hall)
     wait_for("frames on it", lambda: paths_in(folder, "runs/*/*"))
     assert stat.S_IMODE(folder.stat().st_mode) == 0o700
+
+
+def test_whoever_has_only_a_nodes_folder_is_not_the_owner_of_roots_hall(rig):
+    need_privileges()
+    hall = rig.start(tiny(rig), dark=False)
+    shutil.chown(hall.folders["builder-0"], STRANGER)
+    assert ClientOf(STRANGER, hall)("run", "list").code == 2

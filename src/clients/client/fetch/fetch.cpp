@@ -206,7 +206,9 @@ class Fetch {
       const auto batch = context_.manifest.batches.find(id);
       if (retry.after > whole_batches_ || batch == context_.manifest.batches.end()) continue;
       retry.after = UINT64_MAX;
-      if (!batch->second.files) waiting_.push_back(batch->second);
+      if (batch->second.files) continue;
+      // So the files of the last try stay, unless this one is whole.
+      waiting_.emplace_back(batch->second).replaces = {id.second};
     }
   }
 
