@@ -14,4 +14,8 @@ A freed range that moves now gets no homes. Homes for its new nodes had made one
 
 **Rejected.** To call the node drained and leave the frames on it. They may be the only copy, and its disks are about to go.
 
-**Cost.** The frames take room on the heir. After a move, the archive is written again from leftovers only if every node of the placement has some.
+**Cost.** The frames take room on the heir.
+
+**What the first fix broke,** as a reviewing model showed. After a move it wanted leftovers on every node, so last copies that were enough were neither served nor archived. Now only a single node's are doubted, and `fetch` tries even those.
+
+**What is left.** The catalog does not keep the arrangement that the frames had. So two nodes' leftovers can still pass for the whole of a range that has moved.

@@ -10,4 +10,6 @@
 
 **Tests.** `CopiesThatSpanTheFloorConfirmIfNoRestoreCanMissThem`, and `test_runs_start_after_the_loss_of_the_machine_that_the_hall_aims_to_survive`.
 
+**Cost,** as a reviewing model showed. Such a change is safe against losses within the floor, and not against any `f` nodes: one old folder and one late node on another machine can lose it.
+
 **What is left.** An epoch needs more than half of the storage nodes. So if the loss takes more than half, changes are still not confirmed.

@@ -54,9 +54,10 @@ std::uint64_t trains_in_range(const Run& run, std::uint32_t range) {
 
 bool is_whole_on_storage(const Run& run, const Placement& placement) {
   if (placement.leftovers.empty()) return !placement.is_freed();
-  // It has no homes if it has moved since it was freed, so any node may lack what the others do.
-  if (placement.homes.empty() && placement.protection) {
-    return (placement.nodes - placement.leftovers).empty();
+  // It has no homes if it has moved since it was freed. It may have had more nodes then, so one of
+  // two cannot be taken to have it all.
+  if (placement.homes.empty() && placement.protection && placement.leftovers.size() == 1) {
+    return placement.nodes == placement.leftovers;
   }
   const auto is_left = [&](const Segment& it) { return placement.leftovers.contains(it.node); };
   const Homes homes = homes_of(run.settings, placement);

@@ -309,6 +309,8 @@ void RangeRepair::take_over_leftovers() {
     for (const Verdict& verdict : ledger_) {
       const auto asked = asker.request.trains.find(verdict.train);
       if (!verdict.saved() || asked == asker.request.trains.end()) continue;
+      // It asked before it knew of the freeing, for a row that it has no use for.
+      if (asked->second.rows == IndexSet::first(IndexSet::kCapacity)) continue;
       for (const unsigned module : (asked->second.modules & verdict.present()).members()) {
         wanted[verdict.key(range_, module_part(module))] = verdict.pieces[module];
       }

@@ -53,6 +53,18 @@ def test_frames_from_a_backup_are_served_while_the_archive_is_gone(rig):
     assert frames_in(rig.folder / "out") == frames
 
 
+def test_enough_frames_from_a_backup_are_archived_again_after_their_range_has_moved(rig):
+    hall, archive, frames = backed_up_and_freed(rig)
+    hall.cli("drain", "storage-2", timeout_s=60).ok()
+    hall.cli("drain", "storage-2", "--cancel").ok()
+    hall.kill_everything()
+    shutil.rmtree(archive / "r0001")
+    shutil.rmtree(rig.folder / "backup/storage-1")
+    restore_and_start(rig, hall)
+    wait_for("a whole folder", lambda: hall.cli("verify", archive / "r0001").code == 0)
+    assert frames_in(archive / "r0001") == frames
+
+
 def test_leftovers_that_the_archive_lacks_hold_up_no_other_range(rig):
     hall, archive = archives.start(rig)
     archives.record(hall, 24)

@@ -344,8 +344,10 @@ void FramesFetch::start_over() {
   last_resort_.reset();
   if (archive_) {
     const Placement* placement = session_.catalog().placement(range_);
+    // Of a range that has moved since it was freed, only a try shows whether enough is left.
     reads_leftovers_ = had_failed && placement != nullptr &&
-                       is_whole_on_storage(session_.run(range_.run), *placement);
+                       (is_whole_on_storage(session_.run(range_.run), *placement) ||
+                        (placement->homes.empty() && placement->has_frames()));
     if (reads_leftovers_) {
       archive_.reset();
     } else if (had_failed) {

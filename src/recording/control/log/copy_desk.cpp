@@ -94,12 +94,15 @@ bool CopyDesk::answer(std::uint64_t id, const Request& request) {
   const bool is_overdue = host_.now() - request.received >= kPatience;
   if (may_come && !is_overdue) return false;
   if (is_overdue) able = copied;
-  host_.send(request.client,
-             Reply{id,
-                   may_come ? Reply::Result::unknown : Reply::Result::refused,
-                   {},
-                   fmt::format("{} storage nodes must copy it, and {} did not",
-                               quorum_.to_confirm(), list_storage(quorum_.voters - able))});
+  const bool fewer_may_do = quorum_.to_confirm() + quorum_.to_restore() > quorum_.voters.size() + 1;
+  host_.send(
+      request.client,
+      Reply{id,
+            may_come ? Reply::Result::unknown : Reply::Result::refused,
+            {},
+            fmt::format("{}{} storage nodes must copy it, and {} did not",
+                        fewer_may_do && quorum_.protection.floor.of != Domain::node ? "up to " : "",
+                        quorum_.to_confirm(), list_storage(quorum_.voters - able))});
   return true;
 }
 
