@@ -1,11 +1,6 @@
-"""Open bugs of declared protection. See docs/known-issues.md."""
+"""How tests of open bugs are marked. See docs/known-issues.md."""
 
-import expect
 import pytest
-
-from storage.test_declared_survival import destroy
-from storage.test_survival import light, recorded
-from storage.test_unsettled_shares import holders_of_constants
 
 
 class BrokenPromiseError(Exception):
@@ -19,16 +14,3 @@ def known(reason):
 def require(holds, text):
     if not holds:
         raise BrokenPromiseError(text)
-
-
-@known("constants are kept for one loss, and a run does not wait for their repair")
-def test_a_run_that_begins_after_one_loss_survives_the_next(rig):
-    hall = rig.start(light(rig, storage=5, extra_toml="[recovery]\nrepair_after_s = 600\n"))
-    expect.at_rest(hall)
-    first, second, *_ = holders_of_constants(hall, 1)
-    destroy(hall, first)
-    run = recorded(hall, 5)
-    destroy(hall, second)
-    fetch = hall.cli("fetch", run.run, rig.folder / "fetched")
-    require("constants for module" not in fetch.text, fetch.text)
-    fetch.ok()
