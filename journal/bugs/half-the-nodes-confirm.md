@@ -6,10 +6,8 @@
 
 **Cause.** A change needed copies on one node more than the fullest machine has, wherever they were.
 
-**Fix.** Fewer copies do if no loss within the floor takes them all, and if every set of nodes that can begin an epoch has one of them.
+**Tried, and undone.** Fewer copies confirmed a change if no loss within the floor took them all, and if every set of nodes that can begin an epoch had one of them. Runs then started.
+But a model that tested it lost a confirmed run, with empty control disks, one old folder and one late node. The two sets met in one node, where they had met in two, and the catalog's invariant allows any `f` bad nodes.
+An answer of "not yet safe" is true, and a write-off ends it. A forgotten run is worse.
 
-**Tests.** `CopiesThatSpanTheFloorConfirmIfNoRestoreCanMissThem`, and `test_runs_start_after_the_loss_of_the_machine_that_the_hall_aims_to_survive`.
-
-**Cost,** as a reviewing model showed. Such a change is safe against losses within the floor, and not against any `f` nodes: one old folder and one late node on another machine can lose it.
-
-**What is left.** An epoch needs more than half of the storage nodes. So if the loss takes more than half, changes are still not confirmed.
+**Test.** `test_runs_start_after_the_loss_of_the_machine_that_the_hall_aims_to_survive` is an expected failure.

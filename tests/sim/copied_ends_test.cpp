@@ -8,7 +8,7 @@ namespace {
 
 class CopiedEnds : public Script {
  protected:
-  // The first machine has half of the storage nodes. Without it and one more, nothing is confirmed.
+  // The first machine has half of the storage nodes, so a change needs one of its copies.
   void record() {
     Plan plan = small_hall();
     plan.config.detector.shape.modules = plan.config.hall.storage = 6;
@@ -20,8 +20,8 @@ class CopiedEnds : public Script {
     run = start(4).id;
     until([&] { return hall->catalog().find(run)->finished(); });
   }
-  void lose_too_many() {
-    for (const unsigned node : {0, 1, 2, 3}) hall->crash(storage_node(node));
+  void lose_the_machine() {
+    for (const unsigned node : {0, 1, 2}) hall->crash(storage_node(node));
     hall->wait(2s);
   }
   // About the run's end, or about its deletion.
@@ -55,7 +55,7 @@ class CopiedEnds : public Script {
 TEST_P(CopiedEnds, AllControlNodesKnowWhatOneHasConfirmed) {
   record();
   ASSERT_EQ(ask(0), Reply::Result::done);
-  lose_too_many();
+  lose_the_machine();
   for (const unsigned control : {0, 1, 2}) EXPECT_EQ(ask(control), Reply::Result::done);
 }
 
@@ -64,7 +64,7 @@ TEST_P(CopiedEnds, OldCopiesStillVouchWhenTheirNodesAreLostAsAnEpochBegins) {
   rest();
   hall->wait(1s);
   restart_the_control_nodes();
-  lose_too_many();
+  lose_the_machine();
   EXPECT_EQ(ask(0), Reply::Result::done);
 }
 
@@ -74,7 +74,7 @@ TEST_P(CopiedEnds, TheFirstCopiesOfAnEpochAreReportedAtOnce) {
   const Epoch epoch = hall->catalog().epoch();
   until([&] { return catalog_in(hall->disks[0].image().catalog).epoch() == epoch; });
   hall->wait(40ms);
-  lose_too_many();
+  lose_the_machine();
   EXPECT_TRUE(
       hall->client().mirror().is_confirmed({epoch, hall->catalog().find(run)->finished_at}));
 }
@@ -82,11 +82,11 @@ TEST_P(CopiedEnds, TheFirstCopiesOfAnEpochAreReportedAtOnce) {
 TEST_P(CopiedEnds, SlowCopiesMayYetComeButThoseOfLostNodesMayNot) {
   record();
   rest();
-  for (const unsigned node : {0, 1, 2, 3}) slow_disk(*hall, node, 60s);
+  for (const unsigned node : {0, 1, 2}) slow_disk(*hall, node, 60s);
   hall->client().erase(run);
   until([&] { return hall->catalog().find(run) == nullptr; });
   EXPECT_EQ(ask(0), Reply::Result::unknown);
-  lose_too_many();
+  lose_the_machine();
   EXPECT_EQ(ask(0), Reply::Result::refused);
 }
 

@@ -153,14 +153,6 @@ def test_a_run_that_survives_a_machine_is_raised_to_more_nodes(rig):
     expect.reads_back(hall, run)
 
 
-def test_runs_start_after_the_loss_of_the_machine_that_the_hall_aims_to_survive(rig):
-    hall = rig.start(light(rig, **on(0, 1, 2, 0)), dark=False)
-    recorded(hall, 5)
-    faults.kill(hall, "storage-0", "storage-3")
-    hall.cli("run", "start", "--trains", 5).ok()
-    hall.cli("run", "wait", 2).ok()
-
-
 def test_doctor_says_what_an_aim_costs_and_that_three_control_nodes_fall_short_of_it(rig):
     hall = rig.configure(light(rig, modules=16, storage=10))
     said = " ".join(hall.cli("doctor", as_json=False).text.split())

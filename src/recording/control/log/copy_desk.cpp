@@ -45,35 +45,31 @@ void CopyDesk::on_tick() {
   std::erase_if(requests_, [this](const auto& it) { return answer(it.first, it.second); });
 
   // A node that has died since its last report has still made its copy.
-  std::vector<std::pair<Watermark, unsigned>> copies;
+  std::vector<Watermark> copies;
   for (const unsigned node : quorum_.voters.members()) {
     const auto peer = view_.peers().find(storage_node(node));
     if (peer == view_.peers().end() || !peer->second.reported) continue;
     const Watermark copied = peer->second.report.storage.copied;
-    if (copied.epoch == catalog_.epoch()) copies.emplace_back(copied, node);
+    if (copied.epoch == catalog_.epoch()) copies.push_back(copied);
   }
+  if (copies.size() < quorum_.to_confirm()) return;
   std::ranges::sort(copies, std::greater{});
-  StorageSet have_it;
-  for (const auto& [change, node] : copies) {
-    have_it.insert(node);
-    if (!quorum_.is_confirmed_by(have_it)) continue;
-    if (change.epoch != confirmed_.epoch || change > confirmed_) confirmed_ = change;
-    return;
-  }
+  const Watermark enough = copies[quorum_.to_confirm() - 1];
+  if (enough.epoch != confirmed_.epoch || enough > confirmed_) confirmed_ = enough;
 }
 
 // A node that may not write, as with another node's folder, still shows what its copy has. Only
 // copies of one epoch add up: between two epochs there may have been one without these changes.
 bool CopyDesk::were_confirmed(std::uint64_t first_changes) const {
   for (const auto& [epoch, copies] : reported_) {
-    StorageSet have_them;
+    unsigned have_them = 0;
     for (const auto& [node, copy] : copies) {
       const bool counts = quorum_.voters.contains(node) && epoch >= catalog_.written_off_in(node);
       if (counts && copy.changes >= first_changes && catalog_.continues(copy.last_change)) {
-        have_them.insert(node);
+        ++have_them;
       }
     }
-    if (quorum_.is_confirmed_by(have_them)) return true;
+    if (have_them >= quorum_.to_confirm()) return true;
   }
   return false;
 }
@@ -81,7 +77,7 @@ bool CopyDesk::were_confirmed(std::uint64_t first_changes) const {
 // False while the copies may yet come.
 bool CopyDesk::answer(std::uint64_t id, const Request& request) {
   const StorageSet copied = request.copied & quorum_.voters;
-  if (quorum_.is_confirmed_by(copied) ||
+  if (copied.size() >= quorum_.to_confirm() ||
       (request.first_changes && were_confirmed(*request.first_changes))) {
     host_.send(request.client, Reply{id, Reply::Result::done, {}, {}});
     return true;
@@ -90,19 +86,16 @@ bool CopyDesk::answer(std::uint64_t id, const Request& request) {
   for (const NodeId node : view_.up(Role::storage)) {
     if (!request.unable.contains(node.index)) able.insert(node.index);
   }
-  const bool may_come = quorum_.is_confirmed_by(able);
+  const bool may_come = (able & quorum_.voters).size() >= quorum_.to_confirm();
   const bool is_overdue = host_.now() - request.received >= kPatience;
   if (may_come && !is_overdue) return false;
   if (is_overdue) able = copied;
-  const bool fewer_may_do = quorum_.to_confirm() + quorum_.to_restore() > quorum_.voters.size() + 1;
-  host_.send(
-      request.client,
-      Reply{id,
-            may_come ? Reply::Result::unknown : Reply::Result::refused,
-            {},
-            fmt::format("{}{} storage nodes must copy it, and {} did not",
-                        fewer_may_do && quorum_.protection.floor.of != Domain::node ? "up to " : "",
-                        quorum_.to_confirm(), list_storage(quorum_.voters - able))});
+  host_.send(request.client,
+             Reply{id,
+                   may_come ? Reply::Result::unknown : Reply::Result::refused,
+                   {},
+                   fmt::format("{} storage nodes must copy it, and {} did not",
+                               quorum_.to_confirm(), list_storage(quorum_.voters - able))});
   return true;
 }
 

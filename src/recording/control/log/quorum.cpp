@@ -13,12 +13,6 @@ unsigned Quorum::to_restore() const {
   return std::min(all, std::max(all - std::min(all, most_lost), all / 2 + 1));
 }
 
-bool Quorum::is_confirmed_by(StorageSet copies) const {
-  copies = copies & voters;
-  return copies.size() >= to_confirm() ||
-         (can_save_alone(copies) && copies.size() + to_restore() > voters.size());
-}
-
 Quorum quorum_of(const Config& config, const Catalog& catalog) {
   const auto of = [](const Roster& it) {
     return Quorum{it.storage(), it.most_lost(), it.protection};

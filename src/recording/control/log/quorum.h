@@ -12,11 +12,8 @@ struct Quorum {
   unsigned most_lost = 0;  // At once.
   Protection protection;
 
-  // Whichever they are.
   [[nodiscard]] unsigned to_confirm() const;
   [[nodiscard]] unsigned to_restore() const;
-  // Fewer than that do, if no loss within the floor takes them all and no restore can miss them.
-  [[nodiscard]] bool is_confirmed_by(StorageSet copies) const;
   // Whether these nodes alone can have saved a train, and so be all that know of its run. On
   // several machines, that takes fewer than to confirm a change.
   [[nodiscard]] bool can_save_alone(StorageSet nodes) const {
