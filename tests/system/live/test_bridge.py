@@ -178,10 +178,13 @@ def test_a_client_that_numbers_its_requests_gets_no_train_twice(rig):
 
 def test_viewers_behind_a_proxy_are_not_taken_for_one_that_numbers_its_requests(rig):
     hall = rig.start(tiny(rig))
-    with viewers.bridge(hall) as bridge, zmq.Context() as context:
-        with context.socket(zmq.DEALER) as proxy:
-            proxy.rcvtimeo, proxy.linger = 30_000, 0
-            proxy.connect(bridge.endpoint)
-            for name in b"Acam", b"Bcam":
-                proxy.send_multipart([name, b"", b"next"])
-            assert {proxy.recv_multipart()[0] for _ in range(2)} == {b"Acam", b"Bcam"}
+    with (
+        viewers.bridge(hall) as bridge,
+        zmq.Context() as zeromq,
+        zeromq.socket(zmq.DEALER) as proxy,
+    ):
+        proxy.rcvtimeo, proxy.linger = 30_000, 0
+        proxy.connect(bridge.endpoint)
+        for name in b"Acam", b"Bcam":
+            proxy.send_multipart([name, b"", b"next"])
+        assert {proxy.recv_multipart()[0] for _ in range(2)} == {b"Acam", b"Bcam"}
