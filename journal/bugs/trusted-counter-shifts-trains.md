@@ -6,12 +6,12 @@
 
 **Cause.** Frames were counted off from frame 1, whatever their cells, timestamps and arrivals said. With no clocks, one early train that had reached the modules together proved their step for ever.
 
-**Fix.** Timestamps are used if there are any. Otherwise a train ends where its first memory cell comes again, or at a rest after which bursts keep the beat (`rests.h`). It is held until that is known. Modules whose trains arrive a trigger apart lose their proof.
+**Fix.** Timestamps are used if there are any. Otherwise a train ends where its first memory cell comes again. Modules whose trains arrive a trigger apart lose their proof.
 
-**Tests.** `WithNoTimestamps…` and `ATrustedCounterMayBeginAnywhere` in `tests/unit/frontend/right_frames_test.cpp`, and two in `test_udp_without_timestamps.py`.
+**Tests.** `WithNoTimestamps…` in `tests/unit/frontend/right_frames_test.cpp`, and two in `test_udp_without_timestamps.py`.
 
-**Wrong guesses.** A rest within a train is no proof, since a stalled sender makes them too. Nor is one late train: a module that catches up slowly lost 15 trains until the front-end marked those.
+**Wrong guesses.** Rests that keep the beat were taken for the starts of bursts. A model showed that stalls of 70 ms within four bursts in a row then mixed triggers which had been stored rightly before. With no cells the two look the same, so rests are not used at all (`WithNoTimestampsStallsWithinBurstsInARowMixNoTriggers`). One late train is no proof either: a module that catches up slowly lost 15 trains until the front-end marked those.
 
-**Cost.** A train with a rest in it waits up to half of `buffer_s`. A module's delay that begins and then stays is taken for a missed trigger, unless `arrival_tolerance_s` covers it.
+**Cost.** A module's delay of about a period or more that lasts for several trains is taken for a missed trigger, unless `arrival_tolerance_s` covers it: 120 ms for five trains at 10 Hz costs it about seven. Until it catches up, the two look the same.
 
-**Left.** Nothing tells a short burst from a stall if it has no cells and triggers come off the beat, less than half of `buffer_s` apart. Five bursts then set the count right. A missed trigger is unseen while triggers come faster than `train_rate_hz` or 175 Hz, or within `arrival_tolerance_s`.
+**Left.** A counter that began elsewhere, a long burst, and a short one with no cells still shift later trains (`test_known_counters.py` has the long burst). A missed trigger is unseen while triggers come faster than `train_rate_hz` or 175 Hz, or within `arrival_tolerance_s`.

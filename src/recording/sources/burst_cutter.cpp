@@ -14,14 +14,13 @@ constexpr Duration kLookEvery = 1ms;
 constexpr std::uint64_t kFrameNumbers = 1ULL << 62U;  // So that their differences fit.
 constexpr int kRestOverSpacing = 4;
 constexpr std::int64_t kMostTrainsInBurst = 16;
+// Short trains wear that count down, since the order of the cells may have changed.
+constexpr unsigned kMostTrainsFromCell = 4;
 
 }  // namespace
 
 BurstCutter::BurstCutter(const DetectorConfig& detector, Sink sink)
-    : detector_(detector),
-      length_(detector.shape.frames),
-      sink_(std::move(sink)),
-      rests_(detector) {}
+    : detector_(detector), length_(detector.shape.frames), sink_(std::move(sink)) {}
 
 std::optional<TrainId> BurstCutter::train_from(std::int64_t frame) const {
   if (frame < 1) return std::nullopt;
@@ -52,11 +51,11 @@ void BurstCutter::add(const jungfrau::Header& header, const Packet& packet) {
     cut_before({held_.rbegin()->first + 1, last_end_.is_burst, true}, now);
   }
   if (begins_anew) past_.clear();
-  if (begins_anew || (follows_silence && moment.frame <= rests_.newest_frame() - length_)) {
-    rests_.forget();
+  if (begins_anew || (follows_silence && moment.frame <= newest_frame_ - length_)) {
+    newest_frame_ = 0;
     if (detector_.trust_frame_counter) last_end_ = {1, true, last_end_.is_stop};
   }
-  rests_.add(moment.frame, now);
+  newest_frame_ = std::max(newest_frame_, moment.frame);
 
   heard_ = now;
   if (held_.empty()) held_since_ = now;
@@ -101,14 +100,14 @@ std::optional<std::int64_t> BurstCutter::next_in_first_cell(std::int64_t before)
   return std::nullopt;
 }
 
-std::optional<BurstCutter::End> BurstCutter::find_end_with_no_clock(Instant now) const {
+std::optional<BurstCutter::End> BurstCutter::find_end_with_no_clock() const {
   const Moment& first = held_.begin()->second.moment;
   const std::int64_t counted = start_of(first.frame, last_end_.frame) + length_;
   if (held_.rbegin()->first + 1 < counted) return std::nullopt;
-  std::optional<std::int64_t> end;
-  if (trains_from_first_cell_ > 1 && first.cell == first_cell_) end = next_in_first_cell(counted);
-  if (!end) end = rests_.end_of(first.frame, first.arrived, counted, now);
-  return end ? std::optional(End{*end, true}) : std::nullopt;
+  const bool names_cells = std::ranges::any_of(
+      held_ | std::views::values, [&](const Frame& it) { return it.moment.cell != first.cell; });
+  const bool knows_cell = names_cells && trains_from_first_cell_ > 1 && first.cell == first_cell_;
+  return End{knows_cell ? next_in_first_cell(counted).value_or(counted) : counted, true};
 }
 
 // Of the oldest train that is held, once that is known.
@@ -116,7 +115,7 @@ std::optional<BurstCutter::End> BurstCutter::find_end(Instant now) const {
   const Moment& first = held_.begin()->second.moment;
   const std::int64_t counted = start_of(first.frame, 1) + length_;
   if (length_ == 1) return End{counted};
-  if (has_no_clock()) return find_end_with_no_clock(now);
+  if (has_no_clock()) return find_end_with_no_clock();
 
   const Moment* last = &first;
   std::optional<Duration> widest;  // Of the spacings so far, if these frames are a burst.
@@ -180,8 +179,13 @@ void BurstCutter::cut_before(const End& end, Instant now) {
 
   const std::uint8_t cell = held_.begin()->second.moment.cell;
   if (std::exchange(first_cell_, cell) != cell) trains_from_first_cell_ = 0;
-  const bool shows_cells = frames == length_ && !next_in_first_cell(end.frame);
-  trains_from_first_cell_ = shows_cells ? trains_from_first_cell_ + 1 : 0;
+  if (next_in_first_cell(end.frame)) {
+    trains_from_first_cell_ = 0;
+  } else if (frames == length_) {
+    trains_from_first_cell_ = std::min(trains_from_first_cell_ + 1, kMostTrainsFromCell);
+  } else if (trains_from_first_cell_ > 0) {
+    --trains_from_first_cell_;
+  }
 
   last_end_ = end;
   past_.push_front({std::clamp(end.frame - length_, start, first), end.frame, now, cut});

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "sources/jungfrau_packet.h"
-#include "sources/rests.h"
 
 namespace trainline {
 
@@ -21,8 +20,8 @@ namespace trainline {
 // filled the period are one burst. That is a train, wherever the counter stands. All other frames
 // are counted off from frame 1. Arrival times only say how long a missing packet is waited for.
 //
-// With no clock, frames are counted off too, but anew from wherever their memory cells or their
-// arrivals (rests.h) show that a burst has begun.
+// With no clock, frames are counted off too, but anew from wherever their memory cells show that a
+// burst has begun. Arrivals cannot: stalls within bursts look just like short bursts.
 class BurstCutter {
  public:
   struct Packet {
@@ -80,7 +79,7 @@ class BurstCutter {
                                                          const Moment& later) const;
   [[nodiscard]] std::optional<End> find_end(Instant now) const;
   [[nodiscard]] bool has_no_clock() const;
-  [[nodiscard]] std::optional<End> find_end_with_no_clock(Instant now) const;
+  [[nodiscard]] std::optional<End> find_end_with_no_clock() const;
   [[nodiscard]] std::optional<std::int64_t> next_in_first_cell(std::int64_t before) const;
   [[nodiscard]] End end_of_burst(const Moment& first, const Moment& last, const Moment& next) const;
   void cut_before(const End& end, Instant now);
@@ -94,8 +93,8 @@ class BurstCutter {
   Instant looked_{};
   std::map<std::int64_t, Frame> held_;  // By number.
   Instant held_since_{};
-  Rests rests_;
-  // The last so many trains each had this cell in their first frame, and in no other.
+  std::int64_t newest_frame_ = 0;
+  // So many whole trains had this cell in their first frame, and in no other.
   std::uint8_t first_cell_ = 0;
   unsigned trains_from_first_cell_ = 0;
   std::deque<Past> past_;  // The last few, for packets that come late. Newest first.

@@ -656,15 +656,31 @@ TEST(RightFrames, LongStallsWithinBurstsThatFollowEachOtherMixNoTriggers) {
 
 TEST(RightFrames, WithNoTimestampsAShortBurstShiftsNoLaterTrain) {
   for (const Duration period : {1000ms, 500ms, 100ms, 10ms}) {
-    for (const bool names_cells : {false, true}) {
-      for (const std::vector<unsigned>& bursts :
-           {std::vector{1U}, {2U}, {3U}, {2U, 2U}, {3U, 3U}, {3U, 4U, 1U}}) {
-        SCOPED_TRACE(fmt::format("{} ms, cells {}, bursts {}", period / 1ms, names_cells,
-                                 testing::PrintToString(bursts)));
-        Script script({2, 4, period, false, false, 20us, names_cells});
+    for (const std::vector<unsigned>& bursts :
+         {std::vector{1U}, {2U}, {3U}, {2U, 2U}, {3U, 3U}, {3U, 4U, 1U}}) {
+      SCOPED_TRACE(fmt::format("{} ms, bursts {}", period / 1ms, testing::PrintToString(bursts)));
+      Script script({2, 4, period, false});
+      script.trains(10);
+      for (const unsigned frames : bursts) script.trigger(frames);
+      script.trains(bursts == std::vector{2U} ? 1 : 10);
+      script.check();
+    }
+  }
+}
+
+TEST(RightFrames, WithNoTimestampsStallsWithinBurstsInARowMixNoTriggers) {
+  for (const bool names_cells : {false, true}) {
+    for (const Duration stall : {70ms, 80ms, 95ms}) {
+      for (const unsigned bursts : {3, 4, 5, 10}) {
+        SCOPED_TRACE(fmt::format("cells {}, {} ms, {} bursts", names_cells, stall / 1ms, bursts));
+        Script script({.modules = 1, .has_feed = false, .names_cells = names_cells});
         script.trains(10);
-        for (const unsigned frames : bursts) script.trigger(frames);
-        script.trains(bursts == std::vector{2U} ? 1 : 10);
+        for (unsigned burst = 0; burst < bursts; ++burst) {
+          script.held_from = script.time + 30us;
+          script.held_until = script.time + stall;
+          script.trains(1);
+        }
+        script.trains(15);
         script.check();
       }
     }
@@ -679,41 +695,6 @@ TEST(RightFrames, WithNoTimestampsCellsShowAShortBurstAmongPacketsThatWereHeldUp
   script.trigger(3);
   script.trains(10);
   script.check();
-}
-
-TEST(RightFrames, WithNoTimestampsAShortBurstAmongSingleShotsShiftsNoLaterTrain) {
-  Script script({.modules = 1, .has_feed = false, .names_cells = false});
-  for (unsigned shot = 0; shot < 12; ++shot) {
-    script.trigger(shot == 6 ? 3 : 4);
-    script.time += 1100ms + 70ms * shot;
-  }
-  script.check();
-}
-
-TEST(RightFrames, ATrustedCounterMayBeginAnywhere) {
-  for (const Duration period : {1000ms, 100ms, 10ms}) {
-    for (const unsigned counter : {2, 3, 4, 1003}) {
-      SCOPED_TRACE(fmt::format("{} ms, from {}", period / 1ms, counter));
-      Script script({.modules = 1, .period = period, .has_feed = false});
-      script.counter = counter;
-      script.quirks[0].may_lack = true;
-      script.trains(1);
-      script.quirks[0] = {};
-      script.trains(12);
-      script.check();
-    }
-  }
-}
-
-TEST(RightFrames, WithNoTimestampsBurstsOfAnotherLengthAreNeverMixed) {
-  for (const unsigned frames : {1, 2, 3}) {
-    PacketHall hall(1, 4, 100ms, with_neither);
-    for (unsigned frame = 0; frame < 40 * frames; ++frame) {
-      hall.send(1s + 100ms * (frame / frames), {.frame = frame + 1},
-                {frame / frames, frame % frames});
-    }
-    EXPECT_EQ(hall.run().size(), 0) << frames;
-  }
 }
 
 TEST(RightFrames, WithNoTimestampsAModuleThatMissesATriggerIsOutOfStep) {
