@@ -139,3 +139,20 @@ def test_no_master_file_is_written_until_the_detector_is_described(rig, tmp_path
     assert "p0/ss = +0.000000000x +1.000000000y" in geom.read_text()
     with h5py.File(master) as file:
         assert file["entry/instrument/detector/saturation_value"][()] < 12000 - 5000
+
+
+def test_a_later_geometry_file_gives_a_run_no_default_pixel_size(rig, tmp_path):
+    hall = calibrated_hall(rig, KEYS, beam(1.0) + 'orientation = "psi"\n')
+    run = science.record(hall, 1)["run"]
+    panel = {"min_fs": 0, "max_fs": 63, "min_ss": 0, "max_ss": 63, "corner_x": 0, "corner_y": 0}
+    panel |= {"fs": "x", "ss": "y", "res": 20000, "clen": 0.1}
+    text = "".join(f"p0/{key} = {value}\n" for key, value in panel.items())
+    hall.cli.config.with_name("refined.geom").write_text(text)
+    geometry = '[geometry]\nwavelength_angstrom = 1.0\nfile = "refined.geom"\n'
+    spec_with(rig, KEYS, geometry).write(hall.cli.config, rig.base_port)
+    report = hall.cli("fetch", run, tmp_path / "run").one()
+    assert not report["crystallography"] and "pixel_mm" in " ".join(report["notes"])
+
+    spec_with(rig, KEYS, geometry + "pixel_mm = 0.05\n").write(hall.cli.config, rig.base_port)
+    _, geom = hall.cli("fetch", run, tmp_path / "run").one()["crystallography"]
+    assert "res = 20000\n" in Path(geom).read_text()

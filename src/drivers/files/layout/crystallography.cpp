@@ -8,6 +8,7 @@
 
 #include "base/panels.h"
 #include "config/geometry_file.h"
+#include "config/load.h"
 #include "files/hdf5.h"
 #include "files/layout/exdf.h"
 #include "files/layout/nxmx_master.h"
@@ -208,6 +209,13 @@ std::optional<Geometry> oriented_geometry(const FetchedRun& run) {
                        run.settings.shape);
 }
 
+// A file's `res` must agree with `pixel_mm`, which may be only the default.
+bool knows_pixel(const std::optional<Geometry>& configured, const Shape& shape) try {
+  return configured && !with_file_read(configured, shape).value().is_pixel_unstated;
+} catch (const ConfigError&) {
+  return false;
+}
+
 // What must yet be stated. Takes the pixels' size from today's configuration, if the run has none.
 std::string complete_geometry(FetchedRun& run) {
   std::vector<std::string> lacking;
@@ -218,7 +226,7 @@ std::string complete_geometry(FetchedRun& run) {
   }
   Geometry& geometry = run.settings.geometry.value();
   if (oriented) geometry = std::move(*oriented);
-  if (geometry.is_pixel_unstated && run.configured && !run.configured->is_pixel_unstated) {
+  if (geometry.is_pixel_unstated && knows_pixel(run.configured, run.settings.shape)) {
     geometry.pixel_mm = run.configured->pixel_mm;
     geometry.sensor_mm = run.configured->sensor_mm;
   } else if (geometry.is_pixel_unstated) {
