@@ -10,7 +10,8 @@
 - A run that counts photons or drops frames is refused, with all that is missing in one message. Nominal gains do not count, nor do thresholds that were tuned for the synthetic detector.
 - Such a run waits for a tuning that was given just before it. Its first trains used to get the older one.
 - `fetch --as photons` and the files for crystallography take a lossless run's missing keys from today's configuration, or say which to state.
-- A refined geometry's bad regions, `no_index` and `mask_edge_pixels` are masked. A `mask_file` is refused.
+- A refined geometry's bad regions, `no_index` and `mask_edge_pixels` are masked. A `mask_file` or an incomplete bad region is named in a warning. Refusing those stopped dark and raw runs too, as a model found (`test_a_mask_that_cannot_be_used_stops_no_run`).
+- A later geometry file gives a run its pixel size only if its `res` agrees with `pixel_mm`. At first the default passed unchecked (`test_a_later_geometry_file_gives_a_run_no_default_pixel_size`).
 - A geometry file that came after the run no longer adds its `coffset` to the run's own distance.
 
 **Tests.** `tests/system/processing/test_stated_keys.py`, and two in `test_geometry.py`.

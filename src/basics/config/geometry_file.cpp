@@ -18,7 +18,7 @@
 
 // The format is described in CrystFEL's manual page crystfel_geometry(5). Only the keys that place
 // or mask pixels are read. A line that might be meant to do so, and would have no effect, is
-// refused.
+// refused if it places pixels. A mask decides nothing that is stored, so it never stops a run.
 namespace trainline {
 namespace {
 
@@ -31,6 +31,8 @@ constexpr std::array<std::string_view, 11> kPlacingKeys{"min_fs",   "max_fs",   
                                                         "corner_x", "corner_y", "fs",     "ss",
                                                         "res",      "clen",     "coffset"};
 constexpr std::array<std::string_view, 2> kMaskingKeys{"no_index", "mask_edge_pixels"};
+constexpr std::array kShadowKeys{"min_x", "max_x", "min_y", "max_y"};
+constexpr std::array kBoxKeys{"min_ss", "max_ss", "min_fs", "max_fs"};
 constexpr std::size_t kMostBadAreas = 4096;  // Each run's record in the catalog has them.
 // These move panels by what the data files say, or along another axis than the beam.
 constexpr std::array<std::string_view, 4> kUnusableKeys{"detector_shift_x", "detector_shift_y",
@@ -122,6 +124,12 @@ struct Keys {
   }
 };
 
+bool is_shadow(const Keys& region) {
+  return std::ranges::any_of(region.values | std::views::keys, [](const std::string& key) {
+    return key.ends_with("_x") || key.ends_with("_y");
+  });
+}
+
 // Sorts a file's lines into panels, and keeps account of those that have no effect.
 class Panels {
  public:
@@ -164,6 +172,25 @@ class Panels {
 
   [[nodiscard]] auto bad_regions() const { return bad_regions_ | std::views::values; }
 
+  void drop_unusable_regions() {
+    std::erase_if(bad_regions_, [&](const auto& named) {
+      const Keys& region = named.second;
+      try {
+        for (const char* key : is_shadow(region) ? kShadowKeys : kBoxKeys) {
+          static_cast<void>(region.number(key));
+        }
+        if (!is_shadow(region) && region.values.contains("panel") &&
+            !panels_.contains(std::string(region.text("panel")))) {
+          region.fail("panel", "names no panel");
+        }
+        return false;
+      } catch (const ConfigError& error) {
+        fmt::print(stderr, "{}; so {} masks nothing\n", error.what(), named.first);
+        return true;
+      }
+    });
+  }
+
   void refuse_idle_lines() const {
     if (!idle_.empty()) fail(idle_.begin()->first, idle_.begin()->second);
   }
@@ -187,9 +214,9 @@ class Panels {
     if (std::ranges::count(kPlacingKeys, field) != 0) return true;
     if (std::ranges::count(kMaskingKeys, field) != 0) return true;
     if (field.starts_with("mask") && field.ends_with("_file")) {
-      fail(value.line, key +
-                           " would mask nothing; give that mask to `trainline constants import`, "
-                           "and remove this line");
+      fmt::print(stderr,
+                 "{}:{}: {} masks nothing; give that mask to `trainline constants import`\n", file_,
+                 value.line, key);
     }
     if (field.size() == 4 && field.starts_with("dim")) return true;
     if (std::ranges::count(kUnusableKeys, field) != 0) {
@@ -292,12 +319,6 @@ Box box_of(const Keys& keys) {
           keys.number("max_fs")};
 }
 
-bool is_shadow(const Keys& region) {
-  return std::ranges::any_of(region.values | std::views::keys, [](const std::string& key) {
-    return key.ends_with("_x") || key.ends_with("_y");
-  });
-}
-
 // Some may reach beyond the panel.
 std::vector<Box> bad_boxes_of(const Keys& panel, const Panels& lines) {
   const Box all = box_of(panel);
@@ -345,9 +366,6 @@ void add_shadows(const Panels& lines, const std::vector<Keys>& panels, Geometry&
     if (is_shadow(region)) {
       geometry.shadows.push_back({scale * region.number("min_x"), scale * region.number("max_x"),
                                   scale * region.number("min_y"), scale * region.number("max_y")});
-    } else if (region.values.contains("panel") &&
-               std::ranges::count(panels, region.text("panel"), &Keys::panel) == 0) {
-      region.fail("panel", "names no panel");
     }
   }
 }
@@ -360,6 +378,7 @@ std::array<float, 3> narrowed(const Panel::Vector& v) {
 
 Geometry read_crystfel_geometry(std::istream& text, Geometry geometry, const Shape& shape) {
   Panels lines = read_panels(text, geometry.file);
+  lines.drop_unusable_regions();
   const std::vector<Keys> panels = lines.take();
   const double configured_mm = geometry.distance_mm;
   geometry.distance_mm = agreed_distance(panels.front(), configured_mm);

@@ -169,9 +169,15 @@ def test_what_a_refined_geometry_leaves_out_is_masked(rig, tmp_path):
     expected[1] = True
     assert np.array_equal(masked_in(new_master(hall, tmp_path / "b")), np.concatenate(expected))
 
-    file.write_text(text + "m0/mask0_file = mask.h5\n")
-    refused = hall.cli("run", "start", "--trains", 1)
-    assert refused.code == 2 and "constants import" in refused.err
+
+@pytest.mark.parametrize("line", ["m0/mask0_file = a.h5", "bad_a/min_fs = 1", "bad_a/min_x = 1"])
+def test_a_mask_that_cannot_be_used_stops_no_run(rig, line):
+    hall = jungfrau(rig, 1, BEAM)
+    hall.cli.config.with_name("refined.geom").write_text(f"{psi_style(STACKS['psi'])}{line}\n")
+    reconfigure(hall, '[geometry]\nwavelength_angstrom = 1.3\nfile = "refined.geom"\n')
+    science.record(hall, 1, "--processing", "raw")
+    started = hall.cli("run", "start", "--dark", "--trains", 8)
+    assert started.code == 0 and "masks nothing" in started.err
 
 
 def test_a_later_file_does_not_add_its_coffset_to_a_runs_distance(rig, tmp_path):
