@@ -13,7 +13,7 @@ from membership.test_membership import add, edit
 from storage.test_survival import light, recorded
 from trainline_check.rig import faults
 from trainline_check.rig.archive import listed
-from trainline_check.rig.waiting import paths_in, wait_for
+from trainline_check.rig.waiting import wait_for
 
 SOON = "[recovery]\nrepair_after_s = 2\npatience_s = 5\n"
 VICTIMS = ("storage-3", "storage-4")
@@ -165,11 +165,8 @@ def test_the_bytes_of_a_damaged_only_copy_stay_and_count_again_once_they_read(ri
 def test_a_run_is_refused_while_storage_lacks_its_constants(rig):
     # Replayed frames have light, so a second dark run of them may rightly be passed over.
     hall = start(rig, dark=True, synthetic=True)
-    constants = "data/*/runs/*/constants*"
-    wait_for("spare copies", lambda: len(paths_in(hall.folder, constants)) == 3 * MODULES)
-    expect.at_rest(hall)
-    take_disks(hall, "storage-2", *VICTIMS)
-    hall.revive("storage-2", *VICTIMS)
+    take_disks(hall, *VICTIMS)
+    hall.revive(*VICTIMS)
     reply = hall.cli("run", "start", "--trains", 1)
     assert reply.code == 3 and "no longer has dark run 1's constants" in reply.err, reply
     record(hall, "--processing", "raw")

@@ -204,14 +204,3 @@ def test_constants_keep_their_copies_for_two_machines_when_a_run_for_a_rack_uses
     hall.cli("reload").ok()
     recorded(hall, 5)
     assert not happens(lambda: len(holders_of_constants(hall, 1)) < 3, 20)
-
-
-def test_a_run_that_begins_after_one_loss_survives_the_next(rig):
-    hall = rig.start(light(rig, storage=5, extra_toml="[recovery]\nrepair_after_s = 600\n"))
-    wait_for("the spare copy", lambda: len(holders_of_constants(hall, 1)) == 3)
-    expect.at_rest(hall)
-    first, second, *_ = holders_of_constants(hall, 1)
-    destroy(hall, first)
-    run = recorded(hall, 5)
-    destroy(hall, second)
-    hall.cli("fetch", run.run, rig.folder / "fetched").ok()

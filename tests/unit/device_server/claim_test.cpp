@@ -6,6 +6,8 @@
 
 #include <thread>
 
+#include "device_server/ownership/folder_lock.h"
+
 namespace trainline::devices {
 namespace {
 
@@ -35,6 +37,11 @@ TEST(Claim, ManyTablesAreSplitToFitTheRelay) {
 TEST(ProcessIdentity, IsOutlivedOnlyWithProof) {
   const ProcessIdentity self = ProcessIdentity::this_process("mine");
   ProcessIdentity other = ProcessIdentity::this_process("other");
+  EXPECT_TRUE(self.has_outlived(other, true));  // A process with no lock only has its number.
+  const std::filesystem::path folder = fmt::format("{}/claim-{}", testing::TempDir(), getpid());
+  const FolderLock lock(folder);
+  EXPECT_FALSE(self.has_outlived(other, true));
+  std::filesystem::remove_all(folder);
   EXPECT_FALSE(self.has_outlived(other, true));
 
   other.pid = fork();

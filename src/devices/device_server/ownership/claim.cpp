@@ -11,6 +11,7 @@
 
 #include "base/archive.h"
 #include "base/descriptor.h"
+#include "device_server/ownership/folder_lock.h"
 
 namespace trainline::devices {
 namespace {
@@ -44,7 +45,8 @@ ProcessIdentity ProcessIdentity::this_process(std::string folder) {
 bool ProcessIdentity::has_outlived(const ProcessIdentity& other, bool one_machine) const {
   if (other.folder == folder) return true;
   if (other.boot != boot) return one_machine;
-  return other.host == host && other.container == container && has_ended(other.pid);
+  return other.host == host && other.container == container && 
+         (has_ended(other.pid) || FolderLock::is_certainly_not_held_by(other.pid));
 }
 
 std::optional<std::string> Claim::any_of(const std::vector<Directory::Entry>& devices) const {

@@ -78,6 +78,22 @@ FolderLock::~FolderLock() {
   HeldLocks::all().files.erase(file_.get());
 }
 
+bool FolderLock::is_certainly_not_held_by(pid_t process) try {
+  namespace fs = std::filesystem;
+  if (fs::read_symlink("/proc/self") != std::to_string(getpid())) return false;  // Another's /proc.
+  bool has_files = false;
+  for (const fs::path& file : fs::directory_iterator(fmt::format("/proc/{}/fd", process))) {
+    std::error_code error;
+    const std::string name = fs::read_symlink(file, error).filename();
+    if (error && error != std::errc::no_such_file_or_directory) return false;
+    if (name.starts_with(kLockFile)) return false;  // It may end in "(deleted)".
+    has_files = true;
+  }
+  return has_files;
+} catch (const std::filesystem::filesystem_error&) {
+  return false;
+}
+
 std::string FolderLock::displacement() const {
   struct stat held {};
   struct stat found {};

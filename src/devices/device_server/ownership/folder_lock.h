@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <string>
 
@@ -12,6 +14,10 @@ class FolderLock {
  public:
   explicit FolderLock(const std::filesystem::path& folder);
   ~FolderLock();
+
+  // A server holds one for as long as any of its drivers runs. So such a process is none, even if
+  // it has the number of one that has died.
+  static bool is_certainly_not_held_by(pid_t process);
 
   // The same for all who take this lock in turn, and different for a copy of the folder.
   [[nodiscard]] const std::string& identity() const { return identity_; }

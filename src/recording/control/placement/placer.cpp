@@ -69,16 +69,6 @@ bool can_spare(const Protection& laid_out_for, StorageSet nodes, StorageSet gone
   return Margin::of_layouts(laid_out_for, laid_out_for, nodes, gone).meets({});
 }
 
-// Trains go on being saved after the loss that is aimed for, and must then survive their floor.
-// They cannot wait for the repair of their constants, so those get the copies beforehand.
-RunSettings with_spare_copies(RunSettings rule) {
-  Protection& protection = rule.protection;
-  const unsigned losses =
-      std::min<unsigned>(protection.aim.any + protection.floor.any, Tolerance::kMost);
-  protection.further_aims.push_back({static_cast<std::uint8_t>(losses), protection.floor.of});
-  return rule;
-}
-
 }  // namespace
 
 void Placer::on_command(const Command& command) {
@@ -258,15 +248,6 @@ std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const Ru
   if (placement.settled() && (placement.nodes - storages.working).empty() &&
       !is_laid_out_for(rule, run, placement)) {
     return place_on(range, run, storages.working, storages);
-  }
-  if (range.is_constants() && rule.redundancy && placement.sealed && placement.settled() &&
-      (placement.nodes - (storages.sound - storages.full - storages.slow)).empty()) {
-    const RunSettings spare = with_spare_copies(rule);
-    if (!is_laid_out_for(spare, run, placement)) {
-      Place place{range, placement.version + 1, placement.nodes};
-      place.protection = spare.protection;
-      return place;
-    }
   }
   return placement.settled() ? hand_back(range, run, rule, storages.imbalance) : std::nullopt;
 }
