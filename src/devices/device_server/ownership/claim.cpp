@@ -45,7 +45,7 @@ ProcessIdentity ProcessIdentity::this_process(std::string folder) {
 bool ProcessIdentity::has_outlived(const ProcessIdentity& other, bool one_machine) const {
   if (other.folder == folder) return true;
   if (other.boot != boot) return one_machine;
-  return other.host == host && other.container == container && 
+  return other.host == host && other.container == container &&
          (has_ended(other.pid) || FolderLock::is_certainly_not_held_by(other.pid));
 }
 
