@@ -1,6 +1,7 @@
 """The halls that the system tests run on, in two sizes and at a high rate."""
 
 import subprocess
+import time
 from dataclasses import dataclass, replace
 from itertools import cycle
 
@@ -113,6 +114,20 @@ def await_train_ids(hall):
         return all("newest_train_id" in status[node] for node in hall.spec.nodes("frontend"))
 
     wait_for("train IDs at every front-end", heard)
+
+
+def await_fresh_trains(hall, more):
+    """Until each front-end has a train that was triggered after this call, and `more` after that.
+    The emulator's IDs must follow the clock."""
+
+    def newest():
+        status = hall.cli.status()
+        return min(status[node].get("newest_train_id", 0) for node in hall.spec.nodes("frontend"))
+
+    now = time.time() * hall.spec.rate_hz
+    wait_for("a fresh train", lambda: newest() > now)
+    first = newest()
+    wait_for("further trains", lambda: newest() >= first + more)
 
 
 def _figures(run):

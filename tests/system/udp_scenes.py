@@ -73,16 +73,17 @@ class Scenes:
                     header = HEADER.pack(*frame, 0, 0, 0, cells[at] << 8 | flags, 0, 3, 2)
                     out.sendto(header + words.tobytes(), ("127.0.0.1", self.rig.base_port + module))
 
-    def show(self, scene):
-        """Returns when the hall has heard of frames of this scene."""
-        self._shown, first = (scene, self.exposure), self._train + 5
+    def show(self, scene, more=5):
+        """Returns when the front-ends have a train of this scene, and `more` after it."""
+        self._shown = scene, self.exposure
+        first = self._train + more
 
         def is_heard():
             status = self.hall.cli.status()
             nodes = self.hall.spec.nodes("frontend")
             return all((status[it].get("newest_train_id") or 0) > first for it in nodes)
 
-        wait_for("the new frames", is_heard)
+        wait_for("the new frames", is_heard, every_s=0.2 if more else 0.01)
 
     def record(self, *options, trains=10):
         answer = self.hall.cli("run", "start", "--trains", trains, *options).one()

@@ -9,7 +9,7 @@ import science
 from device_halls import trainline
 from extra_data import RunDirectory, by_id
 from extra_data.components import AGIPD1M, JUNGFRAU
-from halls import await_train_ids
+from halls import await_fresh_trains, await_train_ids
 from jungfrau_sender import Sender
 from science import result, stored
 
@@ -62,18 +62,6 @@ def live_train(hall, frames, is_wanted):
         while not is_wanted(data := client.next()[0][viewers.BRIDGE_SOURCE]):
             pass
     return data
-
-
-def await_newer_trains(hall):
-    """Until the control nodes have heard of what the detector sends now."""
-
-    def newest():
-        return hall.cli.status()["frontend-0"]["newest_train_id"]
-
-    old = newest()
-    wait_for("the new frames", lambda: newest() > old)
-    first = newest()
-    wait_for("the front-end's next reports", lambda: newest() > first + 10)
 
 
 @pytest.fixture
@@ -233,12 +221,12 @@ def test_a_run_of_fewer_packets_outlives_a_crash_and_takes_no_other_cell(rig, tm
 
     order = [1, 0, 2, 3, 5, 4]
     play(lit_up(dark, photons), "--frames", ",".join(map(str, order)))
-    await_newer_trains(hall)
+    await_fresh_trains(hall, 11)
     full = science.record(hall, 1)
     science.fetch(hall, full, tmp_path / "full")
     assert np.allclose(calibrated(tmp_path / "full", full), photons[:, order], atol=1e-4)
     play(lit_up(dark, photons), "--first-cell", 15)
-    await_newer_trains(hall)
+    await_fresh_trains(hall, 11)
     assert "no offsets of cell 4" in refusal(hall)
 
     play(lit_up(dark, photons), "--frames", "5,1,2")
@@ -261,14 +249,14 @@ def test_full_trains_whose_cells_change_in_a_run_get_no_other_cell_s_offsets(rig
             emulator.wait()
         stages.write(rig.folder / "staged0.h5", data=frames[0])
         emulator = rig.emulate(hall, "--first-cell", 0, "--frames", ",".join(map(str, order)))
-        await_newer_trains(hall)
+        await_fresh_trains(hall, 11)
 
     def record_a_change(frames, before, after, *options):
         play(frames, before)
         number = hall.cli("run", "start", *options).one()["run"]
-        await_newer_trains(hall)
+        await_fresh_trains(hall, 11)
         play(frames, after)
-        await_newer_trains(hall)
+        await_fresh_trains(hall, 11)
         hall.cli("run", "stop").ok()
         hall.cli("run", "wait", number).ok()
         hall.cli("fetch", number, tmp_path / str(number)).ok()
@@ -322,14 +310,14 @@ def test_an_offset_run_on_imported_constants_stores_no_frame_less_another_cell_s
             emulator.wait()
         frames = ",".join(map(str, order))
         emulator = rig.emulate(hall, "--first-cell", first_cell, "--frames", frames)
-        await_newer_trains(hall)
+        await_fresh_trains(hall, 11)
 
     def record_a_change(before, after, *options):
         play(before)
         number = hall.cli("run", "start", *options).one()["run"]
-        await_newer_trains(hall)
+        await_fresh_trains(hall, 11)
         play(after)
-        await_newer_trains(hall)
+        await_fresh_trains(hall, 11)
         hall.cli("run", "stop").ok()
         hall.cli("run", "wait", number).ok()
         hall.cli("fetch", number, tmp_path / str(number)).ok()

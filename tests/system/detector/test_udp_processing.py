@@ -1,7 +1,6 @@
 """Constants, tunings and device values go by the cells and the train IDs that a detector gives."""
 
 import subprocess
-import time
 
 import gain_stages as stages
 import h5py
@@ -9,9 +8,8 @@ import numpy as np
 import pytest
 import science
 from device_halls import trainline
+from halls import await_fresh_trains
 from science import result, stored
-
-from trainline_check.rig.waiting import wait_for
 
 FIRST = 2_000_000_000_123
 MOTOR = "HLS/MOTOR"
@@ -94,21 +92,13 @@ def test_the_emulator_forces_gain_stages_and_each_frames_mode_is_stored(rig, tmp
     ]:
         with subprocess.Popen(hall.cli.argv("emulate", *options)) as emulator:
             try:
-                await_fresh_train_ids(hall)
+                await_fresh_trains(hall, 10)
                 run = science.record(hall, 2, "--processing", "raw")
             finally:
                 emulator.terminate()
         data = science.fetch(hall, run, tmp_path / str(mode))
         assert set(np.ravel(stored(data, 0, "gainMode"))) == {mode}
         assert set(np.ravel(stored(data, 0, "data")) >> 14) == {stage_bits}
-
-
-def await_fresh_train_ids(hall):
-    """The emulator's IDs follow the clock, at 10 Hz."""
-    now = time.time() * 10
-    wait_for(
-        "train IDs", lambda: hall.cli.status()["frontend-0"].get("newest_train_id", 0) > now + 10
-    )
 
 
 def test_tunings_device_values_and_history_follow_the_detectors_ids(rig, tmp_path):

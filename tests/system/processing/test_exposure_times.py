@@ -68,6 +68,18 @@ def test_each_gain_stage_needs_pedestals_of_the_new_exposure_time(rig):
     assert {part["exposure_us"] for part in parts if part["kind"] == "pedestals"} == {1000}
 
 
+@pytest.mark.parametrize("processing", ["photons", "offset"])
+def test_no_run_is_refused_for_what_the_detector_sent_before_it_was_asked_for(rig, processing):
+    detector = calibrated(rig, "one gain")
+    # The front-end's regular report may just have come, so one trial would prove little.
+    for _ in range(6):
+        detector.exposure = LONG
+        detector.show(level(3000))
+        detector.exposure = SHORT
+        detector.show(level(3000), more=0)
+        assert detector.record("--processing", processing, trains=1)["processing"] == processing
+
+
 def lengthened_in_mid_run(detector, *options, after=20):
     detector.show(level(3000))
     cli = detector.hall.cli

@@ -7,9 +7,8 @@ import pytest
 import science
 from device_halls import trainline
 from gain_stages import JUNGFRAU_BITS, UNKNOWN, write
+from halls import await_fresh_trains
 from science import result, stored
-
-from trainline_check.rig.waiting import wait_for
 
 KEV_ANGSTROM = 12.398419843
 # In ADU a keV: the three stages, and then those of high gain.
@@ -103,14 +102,7 @@ class Emulated:
         for module, images in enumerate(frames):
             write(self.rig.folder / f"staged{module}.h5", data=images)
         self.process = self.rig.emulate(self.hall, *options)
-        old = self._newest()
-        wait_for("the new frames", lambda: self._newest() > old)
-        first = self._newest()
-        wait_for("the front-ends' next reports", lambda: self._newest() > first + 4)
-
-    def _newest(self):
-        status = self.hall.cli.status()
-        return min(status[node]["newest_train_id"] for node in self.hall.spec.nodes("frontend"))
+        await_fresh_trains(self.hall, 0)
 
 
 def test_psis_files_give_the_photons_of_any_wavelength(rig, tmp_path):

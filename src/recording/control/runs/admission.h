@@ -19,6 +19,12 @@ struct Objection {
   std::string cause;
 };
 
+// Of an objection to what the detector sends. That is known from the front-ends' last reports, so a
+// change that was made just before the request may not show yet.
+inline Objection::Kind kind_of_misfit(const DetectorConfig& detector) {
+  return detector.gives_train_ids() ? Objection::Kind::passing : Objection::Kind::for_now;
+}
+
 // The settings that a run would get now. Its dark run is none if it needs one that does not exist.
 RunSettings settings_for(const Config& config, const Catalog& catalog, const StartRequest& request);
 

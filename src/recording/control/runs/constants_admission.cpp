@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "base/nominal_gains.h"
 #include "catalog/constants_coverage.h"
 #include "catalog/dark_runs.h"
@@ -44,22 +46,28 @@ std::string why_photons_are_lost(const Config& config, const HallView& view,
   return {};
 }
 
-std::string why_constants_fail(const Config& config, const Catalog& catalog, const HallView& view,
-                               const RunSettings& settings) {
-  if (!settings.needs_constants()) return {};
+std::optional<Objection> misfit_of_constants(const Config& config, const Catalog& catalog,
+                                             const HallView& view, const RunSettings& settings) {
+  using enum Objection::Kind;
+  if (!settings.needs_constants()) return std::nullopt;
   const Run* dark = catalog.find(settings.dark_run);
   if (dark == nullptr) {
-    return "this processing needs a dark run of this detector shape; take one with --dark";
+    return Objection{
+        for_now, "this processing needs a dark run of this detector shape; take one with --dark"};
   }
+  const Objection::Kind misfit = kind_of_misfit(config.detector);
   if (settings.processing == Processing::photons) {
     if (const std::string why = why_photons_are_lost(config, view, settings, *dark); !why.empty()) {
-      return why + ", or leave --processing out";
+      return Objection{misfit, why + ", or leave --processing out"};
     }
   }
   if (const std::string why = why_offsets_misfit(catalog, view, settings); !why.empty()) {
-    return why + "; take a dark run, or leave --processing out";
+    return Objection{misfit, why + "; take a dark run, or leave --processing out"};
   }
-  return why_energy_is_unknown(*dark, settings);
+  if (std::string why = why_energy_is_unknown(*dark, settings); !why.empty()) {
+    return Objection{for_now, std::move(why)};
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -117,9 +125,10 @@ std::optional<Objection> lack_of_constants(const Config& config, const Catalog& 
                                  raw(dark->id))};
   }
   std::optional<Objection> unstated = lack_of_statements(config, catalog, view, settings);
-  const std::string why = why_constants_fail(config, catalog, view, settings);
-  if (why.empty()) return unstated;
-  return Objection{for_now, unstated ? fmt::format("{}. Also, {}", unstated->cause, why) : why};
+  std::optional<Objection> misfit = misfit_of_constants(config, catalog, view, settings);
+  if (!unstated || !misfit) return unstated ? unstated : misfit;
+  return Objection{std::min(unstated->kind, misfit->kind),
+                   fmt::format("{}. Also, {}", unstated->cause, misfit->cause)};
 }
 
 }  // namespace trainline

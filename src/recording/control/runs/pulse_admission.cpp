@@ -48,9 +48,10 @@ std::optional<Objection> lack_of_cells(const Config& config, const Catalog& cata
                                           shape.frames - 1, pulse.cell)};
     }
     if (goes_by_rows(settings, dark) && !row_of_cell(shape, dark, pulse.cell, pulse.row)) {
-      return Objection{for_now, fmt::format("dark run {} has no offsets of cell {}; take one with "
-                                            "that cell among its frames",
-                                            raw(dark->id), pulse.cell)};
+      return Objection{kind_of_misfit(config.detector),
+                       fmt::format("dark run {} has no offsets of cell {}; take one with "
+                                   "that cell among its frames",
+                                   raw(dark->id), pulse.cell)};
     }
   }
   return std::nullopt;
