@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "catalog/margin.h"
 #include "sim/script.h"
 
 namespace trainline::sim {
@@ -59,6 +60,14 @@ class Salvaged : public Script {
     return found.size();
   }
 
+  std::vector<Piece> pieces_on(unsigned node) {
+    std::vector<Piece> pieces;
+    for (const auto& file : hall->disks[node].image().files | std::views::values) {
+      for (const auto& record : file.records | std::views::values) pieces.push_back(record.piece);
+    }
+    return pieces;
+  }
+
   void start_all(std::optional<NodeId> but = {}) {
     for (const NodeId node : hall->config.nodes()) {
       if (node != but) hall->start(node);
@@ -86,6 +95,48 @@ TEST_P(Salvaged, ParityGoesRoundAFullMachine) {
   EXPECT_EQ(run.tally.complete, kTrains);
 }
 
+// The checker finds any verdict that lists both machines, and would not survive either.
+TEST_P(Salvaged, CopiesOnAMachineWhoseDisksFailDoNotStandInForParity) {
+  const auto& run = crash_before_parity(4, /*on_machines=*/true);
+  start_all();
+  std::vector<Fault> faults;
+  hall->network.tap = [&](NodeId /*from*/, NodeId /*to*/, const Message& message) {
+    while (std::holds_alternative<SalvageRequest>(message) && faults.size() < 2) {
+      faults.push_back(spoil_disk(*hall, faults.size(), Disk::Health::failing));
+    }
+    return true;
+  };
+  until([&] { return run.all_decided(); });
+  hall->network.tap = nullptr;
+  EXPECT_EQ(run.tally.complete, kTrains);
+}
+
+// They stay open beyond the patience, since the absent node may have saved them. It took pieces
+// with it, so salvage only makes up for those at first.
+TEST_P(Salvaged, TrainsThatHaveLongLackedRoomGetTheirAimOnceThereIsSome) {
+  const auto& run = crash_before_parity(4, /*on_machines=*/true);
+  hall->start(storage_node(3));
+  for (Piece piece : pieces_on(0)) {
+    for (unsigned row = 1; row < 8; ++row) {
+      piece.info.key.part = parity_part(kMostParityRows - row);
+      piece.info.modules = ModuleSet::first(run.settings.shape.modules);
+      hall->disks[3].store({&piece, 1});
+    }
+  }
+  for (Disk& disk : hall->disks) disk.capacity = disk.used_bytes();
+  start_all(storage_node(3));
+  hall->wait(patience / 2);
+  hall->crash(storage_node(3));
+  hall->wait(3 * patience);
+  ASSERT_FALSE(run.all_decided());
+  for (const unsigned node : {0, 1}) hall->disks[node].capacity.reset();
+  hall->wait(1500ms);
+  for (const unsigned node : {2, 3}) hall->disks[node].capacity.reset();
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, kTrains);
+  EXPECT_EQ(margin_of(hall->catalog(), run, {})[Domain::machine], 1);
+}
+
 TEST_P(Salvaged, NobodyIsToldToGiveUpWithinThePatience) {
   const auto& run = crash_before_parity(2);
   hall->disks[1].capacity = hall->disks[1].used_bytes();
@@ -104,6 +155,21 @@ TEST_P(Salvaged, PiecesOfEverNewAttemptsKeepNoRunOpenOnFullDisks) {
     piece.info.key.attempt = AttemptId{attempt};
     hall->disks[0].store({&piece, 1});
     hall->wait(1s);
+  }
+  EXPECT_TRUE(run.all_decided());
+}
+
+// Builders that keep trying add such pieces.
+TEST_P(Salvaged, PiecesThatCannotMakeATrainSafeKeepNoRunOpenOnFullDisks) {
+  const auto& run = crash_before_parity(2);
+  hall->disks[1].capacity = hall->disks[1].used_bytes();
+  const std::vector<Piece> pieces = pieces_on(0);
+  start_all();
+  for (unsigned round = 0; round < 3; ++round) {
+    hall->wait(patience / 2);
+    Piece piece = pieces.at(round);
+    piece.info.key.part = parity_part(kMostParityRows - 1);
+    hall->disks[0].store({&piece, 1});
   }
   EXPECT_TRUE(run.all_decided());
 }

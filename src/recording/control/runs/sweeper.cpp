@@ -289,7 +289,9 @@ bool Sweeper::salvage(const Run& run, const Survey& survey, const Verdict& verdi
   const StorageSet working = view_.working_storage() & survey.answered;
   const StorageSet roomy = working - view_.full_storage();
   const StorageSet nodes = meets_floor(rule, roomy) ? roomy : working;
+  so_far.without_room = {};
   for (const auto& [node, request] : plan_salvage(rule, survey, verdict, nodes)) {
+    if (!roomy.contains(node)) so_far.without_room.insert(node);
     host_.send(storage_node(node), request);
   }
   return !is_salvage_overdue({run.id, verdict.train});
@@ -300,9 +302,14 @@ void Sweeper::note_progress(const Survey& survey, TrainId train) {
   if (found == salvaging_.end()) return;
   Salvaging& so_far = found->second;
   const std::size_t pieces = count_pieces(survey, train);
-  if (pieces <= so_far.pieces) return;
-  so_far.pieces = pieces;
-  so_far.busy_until = std::max(so_far.busy_until, host_.now() + kTimeForNextPieces);
+  const bool has_advanced = pieces > so_far.pieces && so_far.without_room.empty();
+  so_far.pieces = std::max(so_far.pieces, pieces);
+  const StorageSet roomy = view_.working_storage() - view_.full_storage();
+  if (has_advanced || !(so_far.without_room & roomy).empty()) {
+    so_far.busy_until = std::max(so_far.busy_until, host_.now() + kTimeForNextPieces);
+  }
+  so_far.without_room = so_far.without_room - roomy;
+  if (!has_advanced) return;
   oldest_advanced_ = std::min(oldest_advanced_.value_or(so_far.began), so_far.began);
 }
 

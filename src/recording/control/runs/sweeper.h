@@ -42,6 +42,8 @@ class Sweeper {
     unsigned modules = 0;  // The most that could be read.
     // Time that it has earned by getting further, or by waiting behind trains that did.
     Instant busy_until{};
+    // The full nodes that it waits for. Room on them gets it further, and other pieces do not.
+    StorageSet without_room;
   };
 
   void note_progress(const Survey& survey, TrainId train);

@@ -94,6 +94,29 @@ unsigned modules_in(const std::optional<Verdict>& verdict) {
   return verdict ? verdict->present().size() : 0;
 }
 
+Copies copies_on(StorageSet nodes, const Copies& copies) {
+  Copies found;
+  for (const auto& [part, holders] : copies) {
+    if (!(holders & nodes).empty()) found[part] = holders & nodes;
+  }
+  return found;
+}
+
+// Gives the verdict a layout of these copies, if they survive all that their holders and the
+// working nodes allow. So a copy on a failing disk cannot stand in for one that a working node
+// could add.
+bool find_safe_layout(const RunSettings& rule, StorageSet working, const Copies& copies,
+                      Verdict& verdict) {
+  if (copies.empty()) return false;
+  const Tolerance due = meets_floor(rule, working)
+                            ? tolerance_on(rule, working | holders_of(copies))
+                            : rule.protection.floor;
+  Layout layout = found_layout(rule, due.of, verdict, copies);
+  if (losses_survived(rule.protection, due.of, verdict.present(), layout) < due.any) return false;
+  verdict.layout = std::move(layout);
+  return true;
+}
+
 }  // namespace
 
 unsigned Adoption::modules() const { return std::max(modules_in(safe), modules_in(readable)); }
@@ -111,14 +134,11 @@ bool is_unfinished(const Survey& survey, const Verdict& verdict) {
 Adoption adopt(const Run& run, const RunSettings& rule, const Survey& survey, TrainId train,
                StorageSet working, bool may_have_been_saved) {
   Adoption found;
-  const Tolerance due =
-      meets_floor(rule, working) ? tolerance_on(rule, working) : rule.protection.floor;
   for (Verdict& verdict : readable_attempts(run, survey, train, may_have_been_saved)) {
-    if (unknown_modules(survey, verdict).empty()) {
-      verdict.layout = found_layout(rule, due.of, verdict, survey.copies_of(verdict));
-    }
-    const bool is_safe =
-        losses_survived(rule.protection, due.of, verdict.present(), verdict.layout) >= due.any;
+    const Copies copies = survey.copies_of(verdict);
+    const bool is_safe = unknown_modules(survey, verdict).empty() &&
+                         (find_safe_layout(rule, working, copies, verdict) ||
+                          find_safe_layout(rule, working, copies_on(working, copies), verdict));
     std::optional<Verdict>& best = is_safe ? found.safe : found.readable;
     // Of equals the last wins, which has the newest tuning.
     if (verdict.present().size() >= modules_in(best)) best = verdict;
