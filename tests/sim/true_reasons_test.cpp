@@ -66,6 +66,26 @@ TEST_P(TrueReasons, AFrontendWithTwoSlotsThatIsCutOffNeverCallsItOverload) {
   }
 }
 
+// The buffer overflows before it can be sure of the cut, or just after that has ended.
+TEST_P(TrueReasons, AFrontendThatPausesWhileItIsCutOffBlamesNeitherLoadNorABuilder) {
+  Plan plan = with_buffer(100ms, 2s, 2);
+  plan.config.detector.shape.modules = 1;
+  Hall& hall = open(plan);
+  for (const auto& [before, after] : {std::pair{50ms, 1100ms}, {300ms, 1100ms}, {1100ms, 0ms}}) {
+    const auto& run = start(100);
+    until_trigger(run.first + 2);
+    const Fault apart = cut(hall, frontend_node(0), all(Role::builder), Way::both);
+    hall.wait(before);
+    suffer(pause(hall, frontend_node(0)), 1500ms);
+    suffer(apart, after);
+    rest();
+    EXPECT_GT(run.tally.lost, 0);
+    EXPECT_FALSE(run.by_reason.contains(Reason::builder_died)) << before.count();
+    EXPECT_FALSE(run.by_reason.contains(Reason::overload)) << before.count();
+    hall.wait(3s);
+  }
+}
+
 TEST_P(TrueReasons, AWokenFrontendDoesNotCallAllBuildersUnreachableForOneThatIs) {
   Hall& hall = open(with_buffer(100ms, 2s, 2));
   for (unsigned builder = 0; builder < 2; ++builder) {

@@ -58,7 +58,9 @@ void FragmentBuffer::look_for_absence(bool catching_up) {
   const Duration slept = host_.steady() - now;
   const bool has_woken = slept - std::exchange(slept_, slept) > span_;
   if (has_woken) woke_at_ = now;
-  if (has_woken || catching_up) reach_.note_absence();
+  // It listens while it catches up, so the questions of that time count.
+  const bool fell_behind = !std::exchange(was_catching_up_, catching_up) && catching_up;
+  if (has_woken || fell_behind) reach_.note_absence();
 }
 
 // False if the new fragment is dropped instead.
@@ -108,7 +110,9 @@ Reason FragmentBuffer::why_shed(Instant since, Reason held_up_by) const {
   const Instant first = present_.empty() ? since : std::min(since, present_.begin()->second->since);
   if (held_up_by == Reason::overload && first <= late_until_) held_up_by = Reason::run_unknown;
   const bool is_unexplained = held_up_by == Reason::overload && reach_.may_be_cut_off(!pressed());
-  return is_unexplained || reach_.has_held_up(since) ? why_unsaved(since) : held_up_by;
+  if (is_unexplained || reach_.has_held_up(since)) return why_unsaved(since);
+  const bool follows_cut = held_up_by == Reason::overload && reach_.has_left_backlog(first, since);
+  return follows_cut ? Reason::builders_unreachable : held_up_by;
 }
 
 // A new fragment is refused for the sake of old ones, and so shares their cause. After a pause,

@@ -126,6 +126,7 @@ class FragmentBuffer {
   Instant late_until_{};
   Duration slept_{};   // The steady clock's lead over the time in which this process has run.
   Instant woke_at_{};  // From a pause of over `span_`.
+  bool was_catching_up_ = false;
 };
 
 }  // namespace trainline

@@ -58,13 +58,14 @@ void Reach::note_answer() {
 void Reach::note_rest() {
   if (is_cut_off()) cut_off_until_ = host_.now();
   questions_.clear();
-  was_cut_off_ = false;
+  was_cut_off_ = was_absent_ = false;
 }
 
 void Reach::note_absence() {
   const bool was_cut_off = was_cut_off_ || is_cut_off();
   note_rest();
   was_cut_off_ = was_cut_off;
+  was_absent_ = true;
 }
 
 void Reach::watch_links() {
@@ -84,8 +85,12 @@ bool Reach::has_held_up(Instant since) const {
   return is_cut_off() || cut_off_until_ - since > times_.renewal;
 }
 
+bool Reach::has_left_backlog(Instant oldest, Instant since) const {
+  return has_held_up(oldest) && since < cut_off_until_ + stay_;
+}
+
 bool Reach::may_be_cut_off(bool was_full) const {
-  if (was_cut_off_ || ((was_full || is_short()) && is_in_doubt())) return true;
+  if (was_cut_off_ || ((was_full || was_absent_ || is_short()) && is_in_doubt())) return true;
   const Duration silence = host_.now() - heard_;
   const bool claims_lapse = silence > kMargin * times_.takeover && silence < kMargin * times_.lease;
   return claims_lapse && is_ignored_since(host_.now() - times_.takeover);

@@ -31,8 +31,12 @@ class Reach {
 
   // Whether it has been cut off while a fragment waited that was read out at `since`.
   [[nodiscard]] bool has_held_up(Instant since) const;
+  // Whether a fragment that came at `since` found the buffer filled by a cut. `oldest` is when the
+  // first of those in it came.
+  [[nodiscard]] bool has_left_backlog(Instant oldest, Instant since) const;
   // It was cut off before an absence, and has had no answer since. Or an answer is overdue, and
-  // the buffer may overflow before more is known: it is short, or `was_full` beforehand. Or
+  // the buffer may overflow before more is known: it is short, or `was_full` beforehand, or was
+  // filled in an absence. Or
   // all builders have been silent for so long that their claims begin to lapse.
   [[nodiscard]] bool may_be_cut_off(bool was_full = false) const;
   // Whether a builder's silence is its own: other builders are heard, and none ignores offers.
@@ -62,6 +66,7 @@ class Reach {
   std::map<unsigned, Question> questions_;
   Instant unlinked_since_ = Instant::max();  // From all builders.
   bool was_cut_off_ = false;
+  bool was_absent_ = false;  // Since any builder last answered.
   Instant cut_off_until_{};
   Instant heard_{};
   Instant hearing_since_{};  // Without a gap.
