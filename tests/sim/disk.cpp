@@ -265,7 +265,8 @@ void Disk::seal(FileKey name, std::span<const PieceKey> keep,
       return true;
     });
     file.contents = contents;
-    if (file.state == State::open) file.state = State::sealed;
+    // Like a real one, it loses its .h5 name when it ceases to be HDF5.
+    if (file.state == State::open || !contents) file.state = State::sealed;
     if (world_.traces(Trace::events)) {
       world_.note("{} seals {}, keeping {} and dropping {}", name_, show(name), keep.size(),
                   dropped);

@@ -78,6 +78,16 @@ TEST_F(ShelfTest, OnlyAVisibleFileEndsInH5) {
   expect_clean(State::open);
 }
 
+TEST_F(ShelfTest, AFileThatCeasesToBeHdf5LosesThatName) {
+  const std::vector pieces{module_piece(10)};
+  shelf->store(pieces);
+  shelf->seal(kModule, keys_of(pieces), contents_of(pieces));
+  shelf->set_visible(kModule, true);
+  shelf->seal(kModule, keys_of(pieces), std::nullopt);
+  EXPECT_FALSE(fs::exists(h5));
+  expect_clean(State::sealed);
+}
+
 TEST_F(ShelfTest, AFileThatGrowsStaysAsItWasForItsReaders) {
   const std::vector pieces{module_piece(10), module_piece(11)};
   store(pieces[0]);
