@@ -5,6 +5,7 @@
 #include "config/survival.h"
 #include "sim/limps.h"
 #include "sim/script.h"
+#include "sim/stale_catalog.h"
 
 namespace trainline::sim {
 namespace {
@@ -68,6 +69,23 @@ TEST_P(Machines, ARunKeepsItsRuleWhenOneMachineComesToHaveMostNodes) {
   hall->move_storage(1, host_name(0));
   rest();
   EXPECT_EQ(at_stake(run, 0), 0U);
+}
+
+// Two copies could both be among the two folders that may be old or absent.
+TEST_P(Machines, NoChangeIsConfirmedByHalfOfTheNodesAndStatusSaysWhatToDo) {
+  open_on({0, 1, 2, 0});
+  const auto& run = start(10);
+  rest();
+  for (const unsigned node : {0, 3}) hall->crash(storage_node(node));
+  until([&] { return !warnings(Role::control).empty(); });
+  hall->client().erase(run.id);
+  hall->wait(30s);
+  EXPECT_THAT(warnings(Role::control), HasSubstr("recover --without storage-0,storage-3"));
+  const auto has_files = [&] { return !hall->disks[1].image().files.empty(); };
+  EXPECT_TRUE(has_files());
+  recover(*hall, StorageSet::only(0) | StorageSet::only(3));
+  until([&] { return !has_files(); });
+  EXPECT_THAT(warnings(Role::control), testing::Not(HasSubstr("--without")));
 }
 
 TEST_P(Machines, OneThatReturnsKeepsItsCopiesUntilItHasAShareAgain) {

@@ -227,9 +227,15 @@ class Doctor {
     }
     // The loss of one machine is among the checks of hosts.
     const bool is_higher = Tolerance{1, Domain::machine}.is_below(aim) || aim.any > 1;
-    if (const auto shortfall = shortfall_of_control(config_); shortfall && is_higher) {
-      note(ok, text);
-      note(warning, *shortfall,
+    const auto of_control = is_higher ? shortfall_of_control(config_) : std::nullopt;
+    const auto of_storage = shortfall_of_storage(config_);
+    if (of_control || of_storage) note(ok, text);
+    if (of_storage) {
+      note(warning, *of_storage,
+           fmt::format("Give each {} equally many storage nodes.", domain_name(aim.of)));
+    }
+    if (of_control) {
+      note(warning, *of_control,
            fmt::format("Run {} control nodes, no two on one {}.", 2 * aim.any + 1,
                        domain_name(std::max(aim.of, Domain::machine))));
     }

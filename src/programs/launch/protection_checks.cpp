@@ -6,6 +6,7 @@
 
 #include "catalog/layout.h"
 #include "config/roster.h"
+#include "control/log/quorum.h"
 
 namespace trainline {
 
@@ -44,6 +45,25 @@ std::optional<std::string> shortfall_of_control(const Config& config) {
       "runs are to survive the loss of {} {}{}, but that could take half of the control nodes, "
       "which stops verdicts",
       aim.any, domain_name(aim.of), aim.any == 1 ? "" : "s");
+}
+
+std::optional<std::string> shortfall_of_storage(const Config& config) {
+  const Quorum quorum = quorum_of(config, Catalog{});
+  const Tolerance aim = quorum.protection.aim;
+  const Tolerance floor = quorum.protection.floor;
+  std::vector<StorageSet> copies;
+  for (const unsigned node : quorum.voters.members()) copies.push_back(StorageSet::only(node));
+  const bool records_on =
+      quorum.protection.domains(floor.of, quorum.voters).size() > aim.any + floor.any;
+  if (floor.of == Domain::node || !records_on ||
+      quorum.protection.losses_survived(aim.of, copies, quorum.to_confirm()) >= aim.any) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "The loss of {} could leave fewer than the {} storage nodes that must copy each change. "
+      "Trains would be saved, but starts and other changes would exit with 4 until the lost nodes "
+      "are back or written off.",
+      aim.text(), quorum.to_confirm());
 }
 
 }  // namespace trainline

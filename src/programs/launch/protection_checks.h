@@ -14,5 +14,8 @@ double parity_share(const Config& config);
 std::string protection_text(const Config& config);
 // Nothing if a majority of the control nodes outlasts the loss that runs are to survive.
 std::optional<std::string> shortfall_of_control(const Config& config);
+// Nothing unless that loss can leave enough storage nodes to save trains, but too few to confirm a
+// change.
+std::optional<std::string> shortfall_of_storage(const Config& config);
 
 }  // namespace trainline

@@ -173,6 +173,7 @@ void Control::describe(nlohmann::json& status) {
   }
   if (is_coordinator()) {
     Beam(config_, view_).add_warnings(catalog, warnings);
+    if (const auto shortfall = copies_.shortfall()) warnings.push_back(*shortfall);
     placer_.describe(status, warnings);
     if (roster_.is_current()) describe_exposure(catalog, view_, status, warnings);
     // Such a node says so itself, but its answer may not get through.

@@ -160,6 +160,16 @@ def test_doctor_says_what_an_aim_costs_and_that_three_control_nodes_fall_short_o
     assert "Run 5 control nodes" in said
 
 
+def test_doctor_and_status_say_that_changes_wait_once_half_of_the_storage_nodes_are_lost(rig):
+    hall = rig.start(light(rig, **on(0, 1, 2, 0)), dark=False)
+    assert "would exit with 4" in " ".join(hall.cli("doctor", as_json=False).text.split())
+    recorded(hall, 5)
+    destroy(hall, "storage-0", "storage-3")
+    expect.warning(hall, "exit with 4", "recover --without storage-0,storage-3", timeout_s=60)
+    hall.cli("recover", "--without", "storage-0,storage-3", "--yes").ok()
+    hall.cli("run", "start", "--trains", 5).ok()
+
+
 def test_an_adopted_train_survives_a_machines_loss_though_the_other_took_no_parity(rig):
     need_privileges()
     toml = "[recovery]\npatience_s = 5"

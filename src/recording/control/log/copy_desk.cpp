@@ -58,6 +58,18 @@ void CopyDesk::on_tick() {
   if (enough.epoch != confirmed_.epoch || enough > confirmed_) confirmed_ = enough;
 }
 
+std::optional<std::string> CopyDesk::shortfall() const {
+  StorageSet silent = quorum_.voters;
+  for (const NodeId node : view_.up(Role::storage)) silent.erase(node.index);
+  const StorageSet left = quorum_.voters - silent;
+  if (left.size() >= quorum_.to_confirm() || !quorum_.can_save_alone(left)) return std::nullopt;
+  return fmt::format(
+      "trains are saved, but starts, ends of runs and other changes exit with 4, and nothing is "
+      "deleted or freed, because {} storage nodes must copy them. Start {}. If those are gone for "
+      "good, run `trainline recover --without {}`",
+      quorum_.to_confirm(), list_storage(silent), list_storage(silent, ","));
+}
+
 // A node that may not write, as with another node's folder, still shows what its copy has. Only
 // copies of one epoch add up: between two epochs there may have been one without these changes.
 bool CopyDesk::were_confirmed(std::uint64_t first_changes) const {

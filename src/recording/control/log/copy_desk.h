@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <string>
 
 #include "control/hall_view.h"
 #include "control/log/quorum.h"
@@ -23,6 +24,8 @@ class CopyDesk {
 
   // As far as the storage nodes' reports show it.
   [[nodiscard]] Watermark confirmed() const { return confirmed_; }
+  // A warning, if enough storage nodes are left to save trains, but too few to confirm a change.
+  [[nodiscard]] std::optional<std::string> shortfall() const;
 
  private:
   struct Request {
