@@ -1,5 +1,7 @@
 // How long trains wait for a front-end that is away, and how many builders get each.
 
+#include <gtest/gtest-spi.h>
+
 #include "processing/piece.h"
 #include "sim/script.h"
 
@@ -93,6 +95,23 @@ class LittleMemory : public AbsentFrontend {
     until_trigger(run.first + 2);
     return run;
   }
+  // At 100 Hz, in a hall whose only builder has memory for so many trains.
+  std::uint64_t lost_with_module_0(unsigned trains) {
+    Plan plan = small_hall();
+    Config& config = plan.config;
+    config.detector.beat.period = 10ms;
+    config.hall.trains_per_file = 64;
+    config.hall.builders = 1;
+    config.hall.builder_memory_bytes = max_piece_bytes(config.detector.shape) * 6 * trains;
+    Hall& hall = open(plan);
+    const auto& healthy = start_for_some_buffers(hall);
+    rest();
+    EXPECT_EQ(healthy.tally.lost, 0U);
+    const auto& run = start_for_some_buffers(hall);
+    crash(hall, frontend_node(0));
+    until([&] { return run.all_decided(); });
+    return run.tally.lost;
+  }
 };
 
 TEST_P(LittleMemory, MakesADeadFrontendCostNoWholeTrain) {
@@ -101,6 +120,17 @@ TEST_P(LittleMemory, MakesADeadFrontendCostNoWholeTrain) {
   world.random.pick({&crash, &power_off, &pause})(hall, absentee());
   until([&] { return run.all_decided(); });
   expect_only_its_module_missing(run);
+}
+
+// The others offer a train only once they have waited for that one.
+TEST_P(LittleMemory, MakesTheDeathOfTheFrontendThatChoosesCostNoWholeTrain) {
+  EXPECT_EQ(lost_with_module_0(10), 0U);
+}
+
+// Known issue 2.76. A healthy hall needs just so much.
+TEST_P(LittleMemory, ThatBarelyCarriesTheBeamMakesADeadFrontendCostNoWholeTrain) {
+  const std::uint64_t lost = lost_with_module_0(6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0U), "lost");
 }
 
 TEST_P(LittleMemory, StillWaitsForAPausedFrontend) {

@@ -1,5 +1,7 @@
 // Halls on links like 10 GbE, where builders are slow or only seem to be.
 
+#include <gtest/gtest-spi.h>
+
 #include "frontend/routing.h"
 #include "sim/script.h"
 
@@ -87,6 +89,19 @@ TEST_P(SlowBuilders, HalfAtAQuarterOfTheirSpeedCostNoTrain) {
 
 TEST_P(SlowBuilders, TenNeighboursAtATenthOfTheirSpeedCostNoTrain) {
   expect_no_loss([](unsigned builder) { return builder < 10; }, 10);
+}
+
+// Known issue 2.90. The ten others could carry the beam with half as much again to spare.
+TEST_P(SlowBuilders, NineInTenThatBecomeSlowAtOnceCostNoTrain) {
+  Hall& hall = open_capped(100);
+  const auto& run = start(150);
+  until_trigger(run.first + 30);
+  for (const NodeId node : all(Role::builder)) {
+    if (node.index % 10 != 0) hall.machine(node).byte_time *= 10;
+  }
+  until([&] { return run.all_decided(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run.tally.complete, 150U), "complete");
+  EXPECT_GT(run.tally.complete, 110U) << "it has got worse";
 }
 
 TEST_P(SlowBuilders, AConnectionThatCarriesMessagesButNoFramesCostsNoTrain) {

@@ -1,5 +1,7 @@
 // Links like 10 GbE and frames that do not pack: the least slack that the promises allow for.
 
+#include <gtest/gtest-spi.h>
+
 #include "processing/piece.h"
 #include "sim/script.h"
 
@@ -119,6 +121,22 @@ TEST_P(Takeover, CopiesGiveTheirMemoryToNewTrains) {
   suffer(on_all(hall, Role::storage, pause), 8s);
   expect_complete(run);
   EXPECT_GT(total(hall, Role::frontend, "second_copies"), 0U);
+}
+
+// Known issue 2.91. The stall fills all memory with single copies.
+TEST_P(Takeover, ABuilderDiesInAStallThatHasLeftNoMemoryForCopies) {
+  Plan plan = small_hall();
+  plan.config.hall.builders = 2;
+  plan.config.hall.builder_memory_bytes = max_piece_bytes(plan.config.detector.shape) * 6 * 30;
+  Hall& hall = open(plan);
+  const auto& run = start(75);
+  const Fault stall = on_all(hall, Role::storage, pause);
+  until_trigger(*run.last);
+  suffer(power_off(hall, builder_node(0)), 100ms);
+  stall.heal();
+  rest();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run.tally.lost, 0U), "lost");
+  EXPECT_LE(run.tally.lost, 30U) << "more than that builder held";
 }
 
 TEST_P(Takeover, TrainsThatDieWithTheirOnlyBuilderSaySo) {
