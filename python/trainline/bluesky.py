@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import sys
 import threading
 import time
 import warnings
@@ -9,6 +10,8 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass
+from functools import partial
+from types import FrameType
 from typing import Any, ClassVar, Self
 
 from . import _core
@@ -53,6 +56,12 @@ class Status:
         return self.done and self.exception() is None
 
 
+def _complete(trigger: Status | None) -> None:
+    """A pause ends the plan's wait for a trigger, and with no replay the plan goes on to read."""
+    if trigger and (error := trigger.exception(None)):
+        raise error
+
+
 @dataclass
 class _Write:
     value: Any
@@ -79,6 +88,9 @@ class Signal:
         self.name = name or re.sub(r"\W+", "_", f"{device.name}_{property}")
         self.hints = {"fields": [self.name]}
         self._write: _Write | None = None
+        self._status: Status | None = None
+        self._paused_in: object = None
+        self._to_repeat: _Messages | None = None
 
     def read(self) -> Documents:
         value, changed = self.device.read(self.property)
@@ -102,18 +114,35 @@ class Signal:
         earlier = self._write
         if earlier and earlier.paused and not earlier.action.done:
             if earlier.value == _plain(value):
-                return Status(earlier.wait)
+                self._status = Status(earlier.wait)
+                return self._status
             earlier.pardoned = True
         self._write = _Write(_plain(value), self.device.set(self.property, value))
-        return Status(self._write.wait)
+        self._status = Status(self._write.wait)
+        return self._status
 
     def pause(self) -> None:
         """A write goes on through a pause, and may still be underway when its step is repeated."""
         if self._write:
             self._write.paused = True
+            self._paused_in = plan = _present_plan()
+            self._to_repeat = _messages_to_repeat(plan)
+            self._to_repeat.taken = False
 
     async def resume(self) -> None:
-        """The RunEngine pauses only what it can resume."""
+        """The pause has ended the plan's wait for the write, and only a replay repeats that."""
+        messages, self._to_repeat = self._to_repeat, None
+        if messages is None or not self._write or self._write.action.done:
+            return
+        is_replayed = messages.taken and _sets(messages, self)
+        if not is_replayed and _has_begun_to_wait(self._paused_in, self._status):
+            _run_next(self._paused_in, self._messages_for(self._write.value))
+
+    def _messages_for(self, value: Any) -> list[Any]:
+        from bluesky import Msg
+
+        group = f"resumed write of {self.name}"
+        return [Msg("set", self, value, group=group), Msg("wait", group=group)]
 
 
 def _present_plan() -> object:
@@ -149,6 +178,18 @@ def _messages_to_repeat(plan: Any) -> _Messages:
     return engine._msg_cache if isinstance(engine._msg_cache, _Messages) else _Messages()
 
 
+def _sets(messages: _Messages, signal: Signal) -> bool:
+    return any(it.command == "set" and it.obj is signal for it in messages)
+
+
+def _has_begun_to_wait(plan: Any, status: Status | None) -> bool:
+    """The RunEngine forgets a status as it begins to wait for it."""
+    try:
+        return not any(status in group for group in _engine_of(plan)._status_objs.values())
+    except (AttributeError, KeyError):
+        return False
+
+
 def _run_next(plan: Any, messages: list[Any]) -> bool:
     """Puts them before all else that the RunEngine is to do, as a suspender does with its own."""
     try:
@@ -164,6 +205,18 @@ def _run_next(plan: Any, messages: list[Any]) -> bool:
 @dataclass
 class _Move(_Write):
     plan: object = None
+
+    def pardon(self, success: bool) -> bool:
+        """Returns whether its own plan is cutting it short."""
+        self.pardoned |= success and self.plan is _present_plan() and not self.action.done
+        return self.pardoned and success
+
+
+def _stopped_in_turn_by(caller: FrameType) -> list[Any]:
+    """All that a plan has moved, if `caller` is the RunEngine stopping one after another."""
+    if caller.f_code.co_name != "_stop_movable_objects":
+        return []
+    return list(getattr(caller.f_locals.get("self"), "_movable_objs_touched", ()))
 
 
 class Motor(Signal):
@@ -186,17 +239,12 @@ class Motor(Signal):
     def stop(self, success: bool = True) -> None:
         """The move's status fails, unless its own plan stops it with `success`, as in a pause."""
         move, self._move = self._move, None
-        intended = move and success and move.plan is _present_plan() and not move.action.done
-        self._stopped = move = move if intended else None
-        if move:
-            move.pardoned = True
+        self._stopped = move if move and move.pardon(success) else None
+        for other in _stopped_in_turn_by(sys._getframe(1)):
+            if isinstance(other, Motor) and other._move and not other._move.action.done:
+                other._move.pardon(success)
+                Status(partial(other.device.call, "stop"))  # This one's server may not answer.
         self.device.call("stop")
-
-    def _messages_for(self, move: _Move) -> list[Any]:
-        from bluesky import Msg
-
-        group = f"resumed move of {self.name}"
-        return [Msg("set", self, move.value, group=group), Msg("wait", group=group)]
 
     def pause(self) -> None:
         """Has the RunEngine repeat the move that its `stop` has just cut short, also if that is
@@ -205,8 +253,8 @@ class Motor(Signal):
         if not move or move.plan is not _present_plan():
             return
         messages = _messages_to_repeat(move.plan)
-        if not any(it.command == "set" and it.obj is self for it in messages):
-            messages.extendleft(reversed(self._messages_for(move)))
+        if not _sets(messages, self):
+            messages.extendleft(reversed(self._messages_for(move.value)))
         messages.taken = False
         self._owed = move, messages
 
@@ -217,7 +265,7 @@ class Motor(Signal):
         move, messages = owed
         if messages.taken or not isinstance(move.plan, asyncio.Task) or move.plan.done():
             return
-        if _run_next(move.plan, self._messages_for(move)):
+        if _run_next(move.plan, self._messages_for(move.value)):
             self._owed = None
             return
         self._move = _Move(
@@ -259,12 +307,15 @@ class Live(Signal):
         self._trains = trains
         self._wanted: _Measurement | None = None  # A repeated step replaces the one before.
         self._result: Documents = {}
+        self._triggered: Status | None = None
 
     def trigger(self) -> Status:
         self._wanted = measurement = _Measurement(self, _present_plan())
-        return Status(lambda: self._measure(measurement))
+        self._triggered = Status(lambda: self._measure(measurement))
+        return self._triggered
 
     def read(self) -> Documents:
+        _complete(self._triggered)
         return self._result or super().read()
 
     def _measure(self, mine: _Measurement) -> None:
@@ -361,6 +412,7 @@ class Detector:
         self._step_time = 0.0
         self._next = 0  # No step may take an earlier train.
         self._triggers = 0
+        self._triggered: Status | None = None
 
     def stage(self) -> list[Self]:
         self.run = self._hall.start_run(**self._run_options)
@@ -421,7 +473,8 @@ class Detector:
         with self._changed:
             self._triggers = trigger = self._triggers + 1
             self._changed.notify_all()
-        return Status(lambda: self._collect(run, self._clock.at(now), trigger))
+        self._triggered = Status(lambda: self._collect(run, self._clock.at(now), trigger))
+        return self._triggered
 
     def _rows_after(self, after: float, step: int) -> list[LedgerRow]:
         """All of a step's, or none. Only its verdict says for sure when a train was triggered."""
@@ -456,6 +509,7 @@ class Detector:
         return [f"{self.name}_{key}" for key in ("run", "first_train", "last_train", "complete")]
 
     def read(self) -> Documents:
+        _complete(self._triggered)
         return {key: {"value": n, "timestamp": self._step_time} for key, n in self._step.items()}
 
     def describe(self) -> Documents:

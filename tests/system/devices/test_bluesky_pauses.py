@@ -2,13 +2,16 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import device_halls
 import pytest
 from bluesky import RunEngine
 from bluesky import plan_stubs as stubs
 from bluesky.utils import NoReplayAllowed, RunEngineInterrupted
-from device_halls import MOTOR, await_value
+from device_halls import MOTOR, SERVERS, await_value
+
+from trainline_check.rig import faults
 
 
 @pytest.fixture
@@ -138,3 +141,34 @@ def test_resuming_revives_no_move_that_was_stopped_before_the_pause(motor, by_an
         engine(stubs.abs_set(motor, 4))
     pause_and_resume(engine, motor, plan())
     assert motor.device.actualPosition < 1
+
+
+def test_a_server_that_does_not_answer_holds_up_no_other_motors_stop(rig):
+    from trainline.bluesky import Motor
+
+    tables = "".join(
+        f'[[devices]]\nname = "{name}"\nclass = "motor"\nserver = "{server}"\n'
+        for name, server in zip("AB", SERVERS, strict=False)
+    )
+    hall, devices = device_halls.start(rig, tables, modules=1)
+    devices.timeout = 120
+    motors = [Motor(devices[name]) for name in "AB"]
+    engine = RunEngine()
+
+    def plan():
+        for motor in motors:
+            motor.device.speed = 0.001
+            yield from stubs.abs_set(motor, 4)
+        first, second = engine._movable_objs_touched  # The order in which it stops them.
+        pause = stack.enter_context(ExitStack())
+        pause.enter_context(faults.paused(hall, SERVERS[motors.index(first)]))
+        stopped = pool.submit(await_value, second.device, "state", "ON")
+        stopped.add_done_callback(lambda _: pause.close())
+        stops.append(stopped)
+        yield from stubs.pause()
+
+    stops = []
+    with ExitStack() as stack, ThreadPoolExecutor() as pool, pytest.raises(RunEngineInterrupted):
+        engine(plan())
+    stops[0].result()
+    engine.abort()

@@ -1,11 +1,13 @@
 """Steps of Live and Signal that meet one another."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import device_halls
 import pytest
 from bluesky import RunEngine, preprocessors
 from bluesky import plan_stubs as stubs
 from bluesky.plans import count
-from bluesky.utils import RunEngineInterrupted
+from bluesky.utils import NoReplayAllowed, RunEngineInterrupted
 from device_halls import trainline
 
 TABLES = '[[devices]]\nname = "X"\nclass = "motor"\n[[devices]]\nname = "D"\nclass = "detector"\n'
@@ -64,6 +66,61 @@ def test_a_write_is_completed_after_a_quick_resume(rig):
     step = stubs.abs_set(Signal(motor, "targetPosition"), 4, group="step")
     pause_within(step, motor, "MOVING", lambda: motor.set("speed", 10))
     assert motor.actualPosition == 4
+
+
+class Camera:
+    """Any such device keeps the RunEngine from repeating a step."""
+
+    name, parent = "camera", None
+
+    def stage(self):
+        return []
+
+    def unstage(self):
+        return []
+
+    def pause(self):
+        raise NoReplayAllowed
+
+    def resume(self):
+        pass
+
+
+def test_a_write_is_completed_before_a_plan_with_no_replay_goes_on(rig):
+    from trainline.bluesky import Signal
+
+    def plan():
+        yield from stubs.stage(Camera())
+        yield from stubs.checkpoint()
+        yield from stubs.abs_set(Signal(motor, "targetPosition"), 4, wait=True)
+        yield from stubs.null()
+
+    def on_wait(statuses):
+        """The first wait is paused, and the motor is hurried only in a second."""
+        if statuses and (act := next(acts, None)):
+            pool.submit(act)
+
+    motor, engine = start(rig, dark=False)["X"], RunEngine()
+    motor.speed = 0.001
+    acts = iter([engine.request_pause, lambda: motor.set("speed", 10)])
+    engine.waiting_hook = on_wait
+    with ThreadPoolExecutor() as pool:
+        with pytest.raises(RunEngineInterrupted):
+            engine(plan())
+        engine.resume()
+    assert motor.actualPosition == 4
+
+
+def test_a_step_that_nothing_waited_for_does_not_read_as_the_one_before(rig):
+    from trainline.bluesky import Detector
+
+    detector = Detector(trainline.connect(rig.start(dark=False).cli.config), trains=10)
+    detector.stage()
+    assert detector.trigger().exception(None) is None
+    last = detector.read()["detector_last_train"]["value"]
+    detector.trigger()
+    assert detector.read()["detector_first_train"]["value"] > last
+    detector.unstage()
 
 
 def test_each_sample_of_one_staging_gets_a_run_of_its_own(rig):
