@@ -41,6 +41,8 @@ TEST(ProcessIdentity, IsOutlivedOnlyWithProof) {
   const std::filesystem::path folder = fmt::format("{}/claim-{}", testing::TempDir(), getpid());
   const FolderLock lock(folder);
   EXPECT_FALSE(self.has_outlived(other, true));
+  std::filesystem::rename(folder / "devices.lock", folder / "stale.lock");
+  EXPECT_FALSE(self.has_outlived(other, true));
   std::filesystem::remove_all(folder);
   EXPECT_FALSE(self.has_outlived(other, true));
 
@@ -64,6 +66,9 @@ TEST(ProcessIdentity, IsOutlivedOnlyWithProof) {
 TEST(ProcessIdentity, HasEndedIfAThreadHasItsNumberNow) {
   const ProcessIdentity self = ProcessIdentity::this_process("mine");
   ProcessIdentity other = ProcessIdentity::this_process("other");
+  const std::filesystem::path folder = fmt::format("{}/thread-{}", testing::TempDir(), getpid());
+  const FolderLock lock(folder);
+  std::filesystem::remove_all(folder);
   std::jthread([&] {
     other.pid = gettid();
     EXPECT_TRUE(self.has_outlived(other, false));

@@ -6,6 +6,9 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <fstream>
+#include <iterator>
 #include <mutex>
 #include <set>
 
@@ -43,6 +46,13 @@ struct HeldLocks {
     all().mutex.unlock();
   }
 };
+
+// The lock's file may have got any name since, or be a link's target.
+bool shows_a_lock(const std::filesystem::path& fdinfo) {
+  using Words = std::istream_iterator<std::string>;
+  std::ifstream file(fdinfo);
+  return std::find(Words(file), Words(), "FLOCK") != Words();
+}
 
 }  // namespace
 
@@ -87,6 +97,8 @@ bool FolderLock::is_certainly_not_held_by(pid_t process) try {
     const std::string name = fs::read_symlink(file, error).filename();
     if (error && error != std::errc::no_such_file_or_directory) return false;
     if (name.starts_with(kLockFile)) return false;  // It may end in "(deleted)".
+    if (shows_a_lock(fs::path(fmt::format("/proc/{}/fdinfo", process)) / file.filename()))
+      return false;
     has_files = true;
   }
   return has_files;
