@@ -28,6 +28,24 @@ class Awkward : public Driver {
   Context& device_;
 };
 
+// It stops answering once it is off.
+class Supply : public Driver {
+ public:
+  explicit Supply(Context& device) : device_(device) {}
+
+  Progress call(std::string_view /*off*/, std::span<const Value> /*arguments*/) override {
+    device_.after(0s, [this] {
+      device_.publish("volts", 0.0);
+      device_.finish();
+      throw std::runtime_error("no answer");
+    });
+    return Progress::underway;
+  }
+
+ private:
+  Context& device_;
+};
+
 }  // namespace
 }  // namespace trainline::devices
 
@@ -42,6 +60,11 @@ TRAINLINE_DEVICE_PLUGIN(classes) {
                           {.name = "block", .arguments = {{.name = "seconds"}}},
                           {.name = "dieUnderway", .arguments = {{.name = "seconds"}}}}},
             [](Context& device) { return std::make_unique<Awkward>(device); }};
+  };
+  classes["supply"] = [](Options& /*options*/) -> Blueprint {
+    return {{.properties = {{.name = "volts", .access = Access::setting, .initial = 0.0}},
+             .commands = {{.name = "off"}}},
+            [](Context& device) { return std::make_unique<Supply>(device); }};
   };
   classes["stage"] = [](Options& /*options*/) -> Blueprint {
     return {{.properties = {{.name = "aim", .access = Access::target},

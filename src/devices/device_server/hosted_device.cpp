@@ -154,12 +154,13 @@ void HostedDevice::close() {
 
 void HostedDevice::begin_call() {
   before_call_.clear();
+  has_ended_a_command_ = false;
   calling = this;
 }
 
 void HostedDevice::break_down(const std::string& cause, bool in_command) {
   spdlog::error("{}: {}", name_, cause);
-  in_command |= underway_.has_value();  // The job may have been one of its steps.
+  in_command |= underway_ || has_ended_a_command_;  // The job may have been one of its steps.
   const std::map<std::uint32_t, Value> before = before_call_;
   driver_.reset();
   ++generation_;
@@ -609,6 +610,7 @@ void HostedDevice::finish_write(const Write& write) {
 void HostedDevice::end_underway(const Outcome& end) {
   if (!underway_) return;
   Action action = *std::exchange(underway_, std::nullopt);
+  has_ended_a_command_ = true;
   if (action.write && end.completion == Completion::finished) {
     finish_write(*action.write);
   } else if (action.write) {

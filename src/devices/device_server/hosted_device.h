@@ -149,6 +149,7 @@ class HostedDevice final : public Context {
   bool held_back_ = false;  // It gets no driver until its settings are confirmed.
   std::string shown_doubts_;
   std::map<std::uint32_t, Value> before_call_;  // Settings that the present call has shown.
+  bool has_ended_a_command_ = false;            // Likewise of that call.
   std::optional<Action> underway_;
   std::vector<CommandGate::Ticket> awaiting_stop_;  // Until a later command has overtaken them.
   DeviceLock lock_;

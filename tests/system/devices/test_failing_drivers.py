@@ -84,6 +84,19 @@ def test_a_command_that_failed_part_way_leaves_the_choice_to_its_user(lab, comma
         assert (supply.state, supply.given) == ("ON", chosen)
 
 
+def test_a_reset_undoes_no_command_that_finished_just_before_its_driver_failed(rig):
+    _, devices = device_halls.start(rig, device_halls.plugged("S", "supply"), modules=1)
+    devices.timeout = 60
+    supply = devices["S"]
+    supply.volts = 500
+    supply.off().wait()
+    await_value(supply, "state", "ERROR")
+    with pytest.raises(trainline.Failed, match=r"once you set .*volts"):
+        supply.reset()
+    supply.volts = 0
+    assert supply.state == "ON"
+
+
 def test_a_supply_that_needs_no_confirmation_stays_off_after_a_trip(rig):
     tables = table("S", "Supply", "confirm_settings = false")
     hall, devices = device_halls.start(rig, tables, modules=1)

@@ -62,6 +62,45 @@ def test_a_command_that_a_stop_has_overtaken_waits_for_its_end(rig, earlier):
         assert other.gain == {"setting": 2, "outdated setting": 3}.get(earlier, 1)
 
 
+def test_a_reset_that_waits_behind_a_stop_ends_no_later_move(rig):
+    answers, arrives = threading.Event(), threading.Event()
+
+    class Stage(trainline.Driver):
+        poll_s = 1000
+
+        def poll(self):
+            answers.wait(120)
+            self.state = "ERROR"
+
+        @trainline.command
+        def park(self):
+            while not arrives.is_set():
+                yield 0.05
+
+        @trainline.command
+        def stop(self):
+            self.state = "ON"
+            while True:
+                yield 0.05
+
+    hall, devices = device_halls.start(rig, table("S", "Stage"), modules=1)
+    other = trainline.connect(hall.cli.config, timeout=60)["S"]
+    devices.timeout = 60
+    with trainline.Server(hall.cli.config, "lab", Stage), ThreadPoolExecutor() as pool:
+        try:
+            assert devices["S"].lockedBy == other.lockedBy
+            reset = give(pool, lambda timeout: devices.call("S", "reset", timeout=timeout))
+            stop = give(pool, other.call, "stop")
+            answers.set()
+            stop.result()
+            move = other.call("park")
+            assert isinstance(reset.exception(), trainline.Refused)
+        finally:
+            answers.set()
+            arrives.set()
+        move.wait()
+
+
 def test_a_stop_that_refuses_after_it_has_ended_a_move_is_not_called_failed(rig):
     class Stage(trainline.Driver):
         target = trainline.Target()

@@ -210,19 +210,21 @@ std::string KeptValues::doubts() const {
         fmt::format("{}{} = {:.100}", tripped.empty() ? "" : ", ",
                     group_.properties()[property].name, to_text(entry.setting.record().value));
   }
+  // `reset` confirms all of these, so none may go unnamed.
+  std::string doubts;
   if (!tripped.empty()) {
-    return fmt::format(
+    doubts = fmt::format(
         "its driver showed other values as it failed. Unless you set them first, `reset` gives the "
-        "hardware {:.700}",
+        "hardware {:.30000}",
         tripped);
   }
   std::string copied = names_in(Setting::State::copied);
   add_name(copied, doubtful_readings_);
-  if (copied.empty()) return "";
+  if (copied.empty()) return doubts;
   return fmt::format(
-      "it has changed servers or classes, or its server's disk was empty or behind, so these are "
-      "from a copy that may be old: {:.700}{}",
-      copied,
+      "{}it has changed servers or classes, or its server's disk was empty or behind, so these are "
+      "from a copy that may be old: {:.30000}{}",
+      doubts.empty() ? "" : doubts + ". Also, ", copied,
       group_.confirms_settings ? ". Set those that are wrong; `reset` then starts its driver" : "");
 }
 
