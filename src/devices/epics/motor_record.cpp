@@ -16,6 +16,7 @@ constexpr double kFirstEnabledMode = 2;
 // In case a monitor misses the end of a short move.
 constexpr Duration kPollEvery = 500ms;
 constexpr Duration kAwaitStopEvery = 50ms;
+constexpr int kMostWithdrawals = 10;
 
 // A field's present value, whatever its record's alarm. Throws Error if there is none.
 template <class Error>
@@ -38,6 +39,8 @@ class MotorRecord final : public PvDriver {
         moving_(add(record + ".MOVN", Type::number)),
         puts_disabled_(add(record + ".DISP", Type::number)),
         stop_(device, record_of(done_.name()) + ".STOP", Type::number, {}),
+        dial_target_(device, record_of(done_.name()) + ".DVAL", Type::number, {}),
+        last_dial_target_(device, record_of(done_.name()) + ".LDVL", Type::number, {}),
         mode_(add(record + ".SPMG", Type::number)),
         calibrating_(add(record + ".SET", Type::number)),
         beyond_limit_(add(record + ".LVIO", Type::number)),
@@ -69,7 +72,7 @@ class MotorRecord final : public PvDriver {
  private:
   struct Goal {
     std::optional<double> position;  // None for a stop.
-    bool has_withdrawn = false;
+    int withdrawals = 0;
   };
 
   // Returns what was sent. The record also reports an error after it has acted, as when one of its
@@ -183,7 +186,9 @@ class MotorRecord final : public PvDriver {
         return;
       }
       if (!resting) return;
-      if (!position && !std::exchange(goal_->has_withdrawn, true) && withdraw_target()) return;
+      if (!position && withdraw_target()) return;
+      // It may have set off for such a target while that was looked for.
+      if (!position && number_of<Unconfirmed>(done_) == 0) return;
       goal_.reset();
       const std::string cause = position ? shortfall(*position) : "";
       cause.empty() ? device().finish() : device().interrupt(cause);
@@ -194,22 +199,25 @@ class MotorRecord final : public PvDriver {
   }
 
   // A target that was given under Stop or Pause outlasts a stop, and Go would start its move.
-  // Returns whether there was one.
+  // So does one for which the record was just about to set off, and the controller's next report
+  // would start that. Returns whether there was one.
   bool withdraw_target() {
-    if (number_of<Unconfirmed>(mode_) >= kFirstEnabledMode ||
-        number_of<Unconfirmed>(calibrating_) != 0) {
-      return false;
-    }
-    Pv dial_target(device(), record_of(done_.name()) + ".DVAL", Type::number, {});
-    Pv dial_position(device(), record_of(done_.name()) + ".DRBV", Type::number, {});
     const Instant deadline = std::chrono::steady_clock::now() + kPatience;
-    for (Pv* pv : {&dial_target, &dial_position}) pv->await_connection(deadline);
+    for (Pv* pv : {&dial_target_, &last_dial_target_}) pv->await_connection(deadline);
+    const double goal = number_of<Unconfirmed>(dial_target_);
+    const bool may_move = number_of<Unconfirmed>(mode_) < kFirstEnabledMode ||
+                          number_of<Unconfirmed>(last_dial_target_) != goal;
+    if (!may_move || number_of<Unconfirmed>(calibrating_) != 0) return false;
+    Pv dial_position(device(), record_of(done_.name()) + ".DRBV", Type::number, {});
+    dial_position.await_connection(deadline);
     const double here = number_of<Unconfirmed>(dial_position);
-    if (std::abs(number_of<Unconfirmed>(dial_target) - here) <= number_of<Unconfirmed>(deadband_))
-      return false;
+    if (std::abs(goal - here) <= number_of<Unconfirmed>(deadband_)) return false;
+    if (++goal_->withdrawals > kMostWithdrawals) {
+      throw Unconfirmed(target_.name() + " keeps a target, to which the motor may yet move");
+    }
     // It takes both: VAL overwrites DVAL, unless it is that of the last move.
     put(target_, number_of<Unconfirmed>(position_));
-    put(dial_target, here);
+    put(dial_target_, here);
     return true;
   }
 
@@ -233,6 +241,8 @@ class MotorRecord final : public PvDriver {
   Pv& moving_;
   Pv& puts_disabled_;
   Pv stop_;  // Its changes cause no refresh, which may write to it.
+  Pv dial_target_;
+  Pv last_dial_target_;  // For which it has set off.
   Pv& mode_;
   Pv& calibrating_;
   Pv& beyond_limit_;

@@ -1,3 +1,6 @@
+#include <algorithm>
+#include <cmath>
+#include <limits>
 #include <map>
 #include <optional>
 #include <thread>
@@ -129,9 +132,14 @@ class Plain final : public PvDriver {
     });
   }
 
+  // The receipt, which tells how the field's type has rounded the value, is yet to come.
   static bool holds(const Link& link, const Value& value) {
+    double rounding = 0;
+    for (const double number : numbers_in(value)) {
+      rounding = std::max(rounding, std::abs(number) * std::numeric_limits<float>::epsilon());
+    }
     try {
-      confirm(link.pv, value, link.declared.tolerance);
+      confirm(link.pv, value, link.declared.tolerance + rounding);
       return true;
     } catch (const Unconfirmed&) {
       return false;

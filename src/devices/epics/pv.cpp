@@ -70,6 +70,7 @@ void Pv::take(const Sample& sample) {
   const Sample before = std::exchange(latest_, sample);
   const bool moved = sample.trusted() != before.trusted();
   if (sample.reached && !before.reached) reached_at_ = std::chrono::steady_clock::now();
+  was_ever_reached_ |= sample.reached;
   if (sample.source && sample.source != before.source && !use_.property.empty()) {
     device_.rely_on(use_.property, sample.source);
   }
@@ -90,6 +91,11 @@ Sample Pv::latest() {
 Instant Pv::reached_at() {
   const std::lock_guard lock(mutex_);
   return reached_at_;
+}
+
+bool Pv::was_ever_reached() {
+  const std::lock_guard lock(mutex_);
+  return was_ever_reached_;
 }
 
 void Pv::await_connection(Instant deadline) {

@@ -44,6 +44,7 @@ class Pv {
   void await_connection(Instant deadline);
   // When it last came within reach, or else when it was made.
   [[nodiscard]] Instant reached_at();
+  [[nodiscard]] bool was_ever_reached();
 
   // Asks the IOC, after all earlier writes. The property shows the answer when this returns.
   Sample read();
@@ -72,6 +73,7 @@ class Pv {
   std::condition_variable changed_;
   Sample latest_ = out_of_reach("is disconnected");
   Instant reached_at_ = std::chrono::steady_clock::now();
+  bool was_ever_reached_ = false;
   std::uint64_t changes_ = 0;
 };
 

@@ -90,8 +90,20 @@ Value Record::require(const std::string& name, Type type) {
   throw Error(fmt::format("a write to {} depends on {}, which {}", pv_.name(), name, sample.fault));
 }
 
+template <class Error>
+Value Record::optional_field(const char* field, Type type) {
+  Pv& other = connected(name_ + '.' + field, type);
+  Sample sample = other.latest();
+  if (sample.reached || (!other.was_ever_reached() && pv_.read().reached)) {
+    return std::move(sample.value);
+  }
+  throw Error(
+      fmt::format("a write to {} depends on {}, which {}", pv_.name(), other.name(), sample.fault));
+}
+
+template <class Error>
 std::string Record::kind() {
-  const Value value = connected(name_ + ".RTYP", Type::text).latest().value;
+  const Value value = optional_field<Error>("RTYP", Type::text);
   return type_of(value) == Type::text ? std::get<std::string>(value) : "";
 }
 
@@ -161,7 +173,7 @@ void Record::check_fits(const Value& value) {
   check_is_whole();
   const std::vector<double> numbers = numbers_meant(value, limits.labels);
   if (numbers.empty()) return;
-  const std::string record = kind();
+  const std::string record = kind<Refusal>();
   const std::string field = field_of(pv_.name());
   if (field == "VAL" && !has_state(record, numbers.front(), limits.labels)) {
     throw Refusal(fmt::format("{} has no state {}", pv_.name(), numbers.front()));
@@ -196,11 +208,11 @@ double Record::number_after_write(const std::string& name) {
 bool Record::has_output(double tolerance) {
   const std::string field = field_of(pv_.name());
   const bool is_bit = fnmatch("B?(1)[0-9A-F]", field.c_str(), FNM_EXTMATCH) == 0;
-  if (field != "VAL" && !(is_bit && kind() == "mbboDirect")) return true;
+  if (field != "VAL" && !(is_bit && kind<Unconfirmed>() == "mbboDirect")) return true;
   const bool passive =
-      as_number(connected(name_ + ".SCAN", Type::number).latest().value).value_or(0) == 0;
+      as_number(optional_field<Unconfirmed>("SCAN", Type::number)).value_or(0) == 0;
   if (!passive) confirm_enabled();
-  const std::string record = kind();
+  const std::string record = kind<Unconfirmed>();
   if (std::ranges::count(kLoopRecords, record) == 0 && record != "aao") return true;
   if (!passive && !was_scanned_anew()) return false;
   if (record != "dfanout" && number_after_write(name_ + ".SIMM") != 0) {
@@ -224,7 +236,8 @@ const char* Record::withholding_option(const std::string& kind) {
     return selects && number_after_write(name_ + ".SELN") == 0 ? "SELN" : nullptr;
   }
   // Older releases of EPICS base lack the field.
-  if (kind != "longout" || !connected(name_ + ".OOPT", Type::number).latest().reached) {
+  if (kind != "longout" ||
+      type_of(optional_field<Unconfirmed>("OOPT", Type::number)) == Type::unknown) {
     return nullptr;
   }
   enum Option : std::uint8_t { always, on_change, when_zero, when_not_zero, to_zero };
@@ -263,7 +276,7 @@ void Record::confirm_enabled() {
   if (number(source.empty() ? name_ + ".DISA" : source) == number(name_ + ".DISV")) {
     throw Unconfirmed(pv_.name() + " was sent the value, but is disabled");
   }
-  if (std::ranges::count(kLoopRecords, kind()) != 0 && number(name_ + ".OMSL") != 0 &&
+  if (std::ranges::count(kLoopRecords, kind<Unconfirmed>()) != 0 && number(name_ + ".OMSL") != 0 &&
       !pv_in(std::get<std::string>(require<Unconfirmed>(name_ + ".DOL$", Type::text))).empty()) {
     throw Unconfirmed(pv_.name() + " was sent the value, but is in closed loop");
   }

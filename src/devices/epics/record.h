@@ -26,7 +26,11 @@ class Record {
   bool has_output(double tolerance);
 
  private:
+  template <class Error>
   std::string kind();  // Empty if it has no RTYP.
+  // Unknown if the record has no such field. Throws Error if that is only out of reach.
+  template <class Error>
+  Value optional_field(const char* field, Type type);
   void check_is_whole();
   void check_fits_any_type(const std::vector<double>& numbers, ca::Form form);
   bool has_state(const std::string& kind, double index, const std::vector<std::string>& labels);

@@ -118,6 +118,34 @@ def test_no_train_has_a_value_from_before_a_call_that_hangs(rig, tmp_path, hangs
     assert not known_values(data, "G", "pressure", late)
 
 
+def test_the_history_has_no_value_for_the_time_of_a_call_that_hangs(rig):
+    released, hung = threading.Event(), []
+
+    class Gauge(trainline.Driver):
+        pressure = trainline.Property(2.0)
+
+        @trainline.command
+        def ask(self):
+            hung.append(time.time())
+            released.wait(120)
+
+    def at(moment):
+        return [gauge.history(it, moment, moment)[0].value for it in ("state", "pressure")]
+
+    hall, devices = device_halls.start(rig, table("G", "Gauge"), modules=1)
+    devices.timeout = 60
+    gauge = devices["G"]
+    with trainline.Server(hall.cli.config, "lab", Gauge):
+        try:
+            await_value(gauge, "state", "ON")
+            hall.cli("call", "G", "ask", "--timeout", 10)
+            await_value(gauge, "state", "UNKNOWN")
+            wait_for("its history", lambda: at(hung[0] + 0.01) == ["UNKNOWN", None])
+        finally:
+            released.set()
+        wait_for("its return", lambda: at(time.time()) == ["ON", 2])
+
+
 def test_an_instrument_that_is_always_slow_stays_known(rig, tmp_path):
     class Gauge(trainline.Driver):
         polls = trainline.Property(0)

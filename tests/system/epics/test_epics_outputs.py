@@ -65,6 +65,21 @@ def test_a_write_to_a_scanned_record_is_underway_until_its_scan(rig, monkeypatch
     assert ioc.get("HARDWARE") == "5"
 
 
+@pytest.mark.xfail(raises=trainline.Unknown, strict=True, reason="one command is underway")
+def test_writes_to_two_scanned_records_of_one_device_both_finish(rig, monkeypatch):
+    database = "".join(record("ao", it, VAL=0, PINI="YES", SCAN="Event", EVNT="go") for it in "AB")
+    database += record("event", "TRIGGER", VAL="go")
+    ioc, _, devices = start(
+        rig, monkeypatch, database, plain_table(a=writable("A"), b=writable("B"))
+    )
+    devices.timeout = 60
+    await_value(devices["D"], "status", "")
+    writes = [devices["D"].set(name, 5) for name in "ab"]
+    wait_for("their end", lambda: ioc.put("TRIGGER.PROC", 1) or all(it.done for it in writes))
+    for write in writes:
+        write.wait()
+
+
 def test_a_write_that_no_scan_follows_ends_as_unknown(rig, monkeypatch):
     _, devices = start_output(rig, monkeypatch, "target", SCAN="Event", EVNT="never")
     with pytest.raises(trainline.Unknown, match="has not been scanned"):
@@ -114,6 +129,17 @@ def test_a_bit_has_finished_only_once_its_word_is_output(rig, monkeypatch):
     with pytest.raises(trainline.Unknown, match="simulation"):
         devices["D"].set("volts", 0).wait()
     assert ioc.get("HARDWARE") == "4"
+
+
+def test_a_slow_target_is_underway_though_its_field_rounds_to_float32(rig, monkeypatch):
+    database = record("waveform", "V", FTVL="FLOAT", NELM=1, PINI="YES", FLNK="WAIT")
+    database += record("calcout", "WAIT", ODLY=1000, SDIS="IDLE") + record("bo", "IDLE", VAL=1)
+    table = plain_table(to=writable("V", "numbers", "target"))
+    ioc, _, devices = start(rig, monkeypatch, database, table)
+    await_value(devices["D"], "status", "")
+    ioc.put("IDLE", 0)
+    devices["D"].set("to", [0.1], timeout=60)
+    assert devices["D"].state == "MOVING"
 
 
 def test_a_text_reaches_an_integer_as_the_number_that_was_checked(rig, monkeypatch):

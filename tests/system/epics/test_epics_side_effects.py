@@ -1,10 +1,13 @@
 """What an IOC keeps, replaces or renames besides what the gateway asked for."""
 
+import os
+
 import pytest
 from device_halls import await_value, trainline
 from epics_ioc import record
 
 from epics.test_epics_truth import plain_table, start, start_motor, writable
+from trainline_check.rig.waiting import wait_for
 
 
 def test_a_stop_withdraws_a_target_that_was_given_during_a_pause(rig, monkeypatch):
@@ -16,6 +19,16 @@ def test_a_stop_withdraws_a_target_that_was_given_during_a_pause(rig, monkeypatc
     ioc.put("M.SPMG", "Go")
     assert (ioc.get("M.VAL"), ioc.get("M.RBV")) == ("0", "0")
     motor.set("targetPosition", 1, timeout=60).wait()
+
+
+@pytest.mark.skipif("EPICS_MOTOR" in os.environ, reason="the real record does so only by chance")
+def test_a_stop_withdraws_a_target_for_which_the_record_was_about_to_set_off(rig, monkeypatch):
+    ioc, motor = start_motor(rig, monkeypatch, VELO=0.05, DLY=1000, POLL=1000)
+    motor.set("targetPosition", 7, timeout=60)
+    wait_for("motion", lambda: float(ioc.get("M.RBV")) > 0.01)
+    motor.set("targetPosition", -7, timeout=60)
+    motor.call("stop", timeout=60).wait()
+    assert ioc.get("M.DVAL") == ioc.get("M.RBV")
 
 
 def test_a_write_to_a_part_of_an_array_does_not_replace_the_rest(rig, monkeypatch):

@@ -7,14 +7,17 @@ import time
 from contextlib import suppress
 
 import device_halls
-from device_halls import await_value
+import pytest
+from device_halls import await_value, frozen, trainline
 from devices.test_device_recording import await_trains
 from devices.test_recorded_truth import await_known, end
 from epics_ioc import Ioc, confine, record
 
+from epics.test_epics_truth import plain_table, writable
 from trainline_check.rig.waiting import wait_for
 
 RELAY_PORT, IOC_PORT = 6064, 5064
+CANCEL_MONITOR = b"\0\2"
 
 
 class Relay:
@@ -23,6 +26,7 @@ class Relay:
     def __init__(self, rig):
         self.bytes_per_s = math.inf  # Of each connection, each way.
         self.gate = threading.Lock()
+        self.on_bytes = lambda _: None
         listener = rig.stack.enter_context(socket.create_server(("127.0.0.1", RELAY_PORT)))
         rig.stack.callback(listener.shutdown, socket.SHUT_RDWR)
         threading.Thread(target=self._accept, args=[listener], daemon=True).start()
@@ -38,6 +42,7 @@ class Relay:
         with suppress(OSError), source:
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while received := source.recv(1 << 12):
+                self.on_bytes(received)
                 with self.gate:
                     sink.sendall(received)
                 if delay_s := len(received) / self.bytes_per_s:
@@ -72,6 +77,67 @@ def test_pvs_come_back_though_renewing_their_monitors_takes_long(rig, monkeypatc
         relay.bytes_per_s = 8000
         wait_for("the silence", lambda: states() == {"ERROR"}, 60)
     wait_for("their return", lambda: states() == {"ON"}, 40)
+
+
+@pytest.mark.hall_only
+@pytest.mark.parametrize("servers", [1, 12])
+def test_12000_devices_all_come_back_after_their_ioc_pauses(rig, monkeypatch, servers):
+    count, fields = 12_000, "ABCD"
+    names = [f"G{n}:{it}" for n in range(count) for it in fields]
+    confine(monkeypatch)
+    ioc = Ioc(rig, "".join(record("ao", name, VAL=1, PINI="YES") for name in names))
+    ioc.start()
+    table = f'[[devices]]\nname = "G/{{n}}"\nclass = "epics"\ncount = {count}\n'
+    table += "".join(f'pvs.level{it} = "G{{n}}:{it}"\n' for it in fields)
+    spec = rig.spec(extra_toml=table, hall_keys={"device_servers": servers})
+    devices = trainline.connect(rig.start(spec, dark=False).cli.config, timeout=60)
+
+    def all_show(state, level):
+        wanted = {"state": state} | {f"level{it}": level for it in fields}
+        readings = devices.read("G/*", properties=list(wanted)).values()
+        shown = [{name: it.value for name, it in (each or {}).items()} for each in readings]
+        return shown == [wanted] * count
+
+    wait_for("the devices", lambda: all_show("ON", 1), 120)
+    for _ in range(3):
+        with frozen(ioc.process):
+            time.sleep(5)
+            wait_for("the silence", lambda: all_show("ERROR", None), 60)
+        resumed = time.monotonic()
+        wait_for("their return", lambda: all_show("ON", 1), 30)
+        print(f"all were back after {time.monotonic() - resumed:.1f} s")
+        for _ in range(5):
+            time.sleep(1)
+            assert all_show("ON", 1)
+
+
+def test_the_history_has_no_value_from_the_start_of_a_stall(rig, monkeypatch):
+    gauge = '[[devices]]\nname = "G"\nclass = "epics"\npvs.level = "G"\n'
+    database = record("ao", "G", VAL=7, PINI="YES")
+    _, relay, devices = start_behind_relay(rig, monkeypatch, database, gauge)
+    devices.timeout = 60
+
+    def level_at(moment):
+        return devices["G"].history("level", moment, moment)[0].value
+
+    await_value(devices["G"], "level", 7)
+    with relay.gate:
+        stalled = time.time()
+        await_value(devices["G"], "level", None)
+        assert level_at(stalled + 0.3) is None
+    wait_for("its return", lambda: level_at(time.time()) == 7)
+
+
+def test_a_write_does_not_finish_if_its_ioc_dies_before_the_scan(rig, monkeypatch):
+    table = plain_table(volts=writable("V"))
+    database = record("ao", "V", VAL=0, PINI="YES", SCAN="Event", EVNT="never")
+    ioc, relay, devices = start_behind_relay(rig, monkeypatch, database, table)
+    await_value(devices["D"], "volts", 0)
+    await_value(devices["D"], "state", "ON")
+    # The gateway has read the value back, and renews the monitor, which has not told of it.
+    relay.on_bytes = lambda received: received.startswith(CANCEL_MONITOR) and ioc.kill()
+    with pytest.raises(trainline.Unknown):
+        devices["D"].set("volts", 5, timeout=60).wait()
 
 
 def test_no_train_of_a_short_stall_has_a_value_that_had_been_replaced(rig, monkeypatch, tmp_path):

@@ -136,15 +136,16 @@ def test_a_write_that_outlasts_a_freeze_does_not_block_its_ioc(rig, monkeypatch)
     device.set("to", 1)
     with frozen(ioc.process):
         wait_for("libca to give up", lambda: "is disconnected" in device.status)
-        gone = device.read("volts").time
     await_value(device, "to", 1)
     await_value(device, "volts", 5)
     await_value(device, "state", "ON")
+    await_value(device, "status", "")
+    back = device.read("status").time
     with suppress(trainline.Unknown, trainline.Failed):
         device.set("to", 2, timeout=30)
     device.set("volts", 6)
     assert ioc.get("V") == "6"
-    assert None not in [it.value for it in device.history("volts") if it.time > gone]
+    assert not [it.value for it in device.history("status") if it.time > back]
 
 
 @pytest.mark.parametrize("status", ["does not answer", "is disconnected"])

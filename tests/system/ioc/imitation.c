@@ -23,7 +23,7 @@ static const double kStepSeconds = 0.02;
 static const double kSwitch = 8;
 
 static void halt(motorRecord* motor) {
-  motor->lval = motor->dval = motor->rbv;
+  motor->lval = motor->dval = motor->ldvl = motor->rbv;
   SHOW(val, motor->rbv)
   SHOW(movn, 0)
   SHOW(dmov, 1)
@@ -38,12 +38,17 @@ static void step(epicsCallback* timer) {
     SHOW(val, motor->dval)
     SHOW(dmov, 0)
   }
+  if (motor->late > 0) {
+    motor->late -= kStepSeconds;
+    if (motor->late <= 0 && motor->dval != motor->ldvl) SHOW(dmov, 0)
+  }
   if (motor->wait > 0) {
     motor->wait -= kStepSeconds;
     SHOW(movn, 0)
     SHOW(rcnt, motor->wait <= 0)
   } else if (!motor->dmov && motor->spmg >= motorModeMove) {
     SHOW(movn, 1)
+    motor->ldvl = motor->dval;
     const double reach = motor->velo * kStepSeconds;
     const double next = fmin(fmax(motor->lval, motor->rbv - reach), motor->rbv + reach);
     const double position = fmin(fmax(next, -kSwitch), kSwitch);
@@ -74,7 +79,13 @@ static long process(dbCommon* record) {
     motor->stop = 0;
     if (motor->held) {
       SHOW(dmov, 1)  // The real one keeps a target for which it has not set off.
-    } else if (motor->wait <= 0) {
+    } else if (motor->wait > 0 && motor->poll > 0) {
+      // The real one does this if the stop comes just as it is to set off again.
+      motor->wait = 0;
+      motor->late = motor->poll;
+      SHOW(movn, 0)
+      SHOW(dmov, 1)
+    } else if (motor->wait <= 0 && motor->late <= 0) {
       halt(motor);  // The real one forgets a stop while it turns round.
     }
   } else if (motor->val != motor->lval) {

@@ -258,9 +258,48 @@ void Publisher::send_batches(Stream& stream, Instant now, Outbox& out) {
 
 void Publisher::vouch() {
   vouched_ = time_;
-  doubts_.clear();
+  const std::vector<Doubt> before = std::exchange(doubts_, {});
   for (const auto& [source, slots] : slots_by_source_) vouch_only_until(*source, slots);
   for (const auto& [slot, until] : vouched_until_) vouch_only_until(until, {slot});
+  if (!std::ranges::equal(before, doubts_, {}, &Doubt::slot, &Doubt::slot)) mark_doubts();
+}
+
+// A doubt about a driver's state is one about all its readings. Settings are the server's.
+std::map<std::uint32_t, Reading> Publisher::doubt_in_readings() const {
+  std::map<std::uint32_t, Reading> readings;
+  for (const auto& [slot, since] : doubts_) {
+    if (!vouched_until_.contains(slot)) {
+      readings[slot] = {since};
+      continue;
+    }
+    readings[slot] = {since, std::string(kUnknownState)};
+    const Device& device =
+        *std::prev(std::ranges::upper_bound(devices_, slot, {}, &Device::first_slot));
+    for (std::uint32_t other = device.first_slot; other < slot; ++other) {
+      const Property& property = (*device.properties)[other - device.first_slot];
+      if (property.access == Access::read_only) readings[other] = {since};
+    }
+  }
+  return readings;
+}
+
+void Publisher::mark_doubts() {
+  std::map<std::uint32_t, Reading> doubted = doubt_in_readings();
+  std::erase_if(marked_, [&](const auto& entry) {
+    const auto& [slot, since] = entry;
+    if (doubted.contains(slot)) return false;
+    const Reading& last = latest_[slot].reading;
+    if (last.time < since) doubt_marks_.push_back({0, slot, false, {time_, last.value}});
+    return true;
+  });
+  for (auto& [slot, reading] : doubted) {
+    const Reading& last = latest_[slot].reading;
+    reading.time = std::max(reading.time, last.time) + 1ns;
+    if (last.value != reading.value && reading.time <= time_ &&
+        marked_.emplace(slot, reading.time).second) {
+      doubt_marks_.push_back({0, slot, false, std::move(reading)});
+    }
+  }
 }
 
 void Publisher::vouch_only_until(WallTime heard, const std::set<std::uint32_t>& slots) {

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "device_protocol/outbox.h"
@@ -65,6 +66,9 @@ class Publisher {
   [[nodiscard]] std::uint64_t head() const { return head_; }
   // Appends the changes after `number` that the log still has. Flushing trims the log.
   void copy_since(std::uint64_t number, std::vector<Change>& out) const;
+  // For the history only: that values have been in doubt since some earlier time, or no longer are.
+  // They have no numbers, and come before the changes that were published after the last flush.
+  std::vector<Change> take_doubt_marks() { return std::exchange(doubt_marks_, {}); }
   // It has the slots that any stream which wants doubts has selected.
   [[nodiscard]] const RecentPast& past() const { return past_; }
 
@@ -110,6 +114,8 @@ class Publisher {
   void follow_clock(WallTime wall);
   void append(std::uint32_t slot, Value value, WallTime wall);
   void vouch();
+  void mark_doubts();
+  [[nodiscard]] std::map<std::uint32_t, Reading> doubt_in_readings() const;
   void vouch_only_until(WallTime heard, const std::set<std::uint32_t>& slots);
   // Nothing unless a change that comes now may have happened earlier.
   [[nodiscard]] std::optional<WallTime> held_up_since(std::uint32_t slot) const;
@@ -137,6 +143,8 @@ class Publisher {
   PauseWatch pauses_;
   WallTime vouched_{};  // All values held up to then, but for `doubts_`.
   std::vector<Doubt> doubts_;
+  std::map<std::uint32_t, WallTime> marked_;  // By slot, since when the history has it in doubt.
+  std::vector<Change> doubt_marks_;
   std::map<std::uint32_t, WallTime> vouched_until_;
   std::map<std::uint32_t, Reading> unreached_;
   std::map<std::uint32_t, Value> open_goals_;

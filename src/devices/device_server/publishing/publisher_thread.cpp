@@ -46,7 +46,7 @@ void PublisherThread::record_all() {
 }
 
 void PublisherThread::record() {
-  std::vector<Change> changes;
+  std::vector<Change> changes = publisher_.take_doubt_marks();
   publisher_.copy_since(std::exchange(recorded_, publisher_.head()), changes);
   sinks_.record(std::move(changes));
 }

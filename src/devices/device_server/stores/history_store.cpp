@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::int64_t kBuckets = 16;
 constexpr Duration kShortestLeap = 1s;
+// A doubt is recorded only once it has lasted a while, and dated back to its start.
+constexpr Duration kMostBackdated = 1s;
 constexpr Duration kAllRepeatedWithin = 11min;
 constexpr std::size_t kAnswerBytes = 512 << 10;  // Updates and commands wait behind an answer.
 
@@ -243,9 +245,14 @@ std::optional<Reading> HistoryStore::last_until(const Era& era, const HistoryQue
   const std::int64_t bucket = bucket_of(query.device);
   const std::int64_t from = nanoseconds(std::min(query.from, era.through));
   database_.run(
-      "SELECT series FROM blocks WHERE bucket = ? AND through_ns > ? AND through_ns <= ? "
-      "AND +rowid BETWEEN ? AND ? ORDER BY through_ns LIMIT 1",
-      {bucket, from, nanoseconds(era.through), era.first_row, era.last_row}, take);
+      "SELECT series, through_ns FROM blocks WHERE bucket = ? AND through_ns > ? AND through_ns <= "
+      "? "
+      "AND +rowid BETWEEN ? AND ? ORDER BY through_ns",
+      {bucket, from, nanoseconds(era.through), era.first_row, era.last_row},
+      [&](const Database::Row& row) {
+        take(row);
+        return Duration(row.integer(1)) - kMostBackdated <= Duration(from);
+      });
   if (last) return last;
   database_.run(
       "SELECT series FROM blocks WHERE bucket = ? AND through_ns BETWEEN ? AND ? "
@@ -300,7 +307,8 @@ void HistoryStore::add_changes(const Era& era, const HistoryQuery& query, WallTi
           after = reading.time;
           page.add(era, std::move(reading));
         }
-        return !page.history.truncated && WallTime(Duration(row.integer(1))) <= query.to;
+        return !page.history.truncated &&
+               WallTime(Duration(row.integer(1))) - kMostBackdated <= query.to;
       });
 }
 
