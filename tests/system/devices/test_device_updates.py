@@ -90,14 +90,16 @@ def test_a_restart_gives_stale_marks_where_they_apply_and_then_current_values(ri
     nodes = [SERVERS[1]] if victim == "server" else hall.spec.nodes("control")
     hit = {f"LOAD/{n}" for n in range(DEVICES) if victim != "server" or n % 3 == 1}
 
-    def until_each_has(subscription, *kinds):
-        owed = set(hit)
+    def until_each_has(subscription, *kinds, but=frozenset()):
+        owed = hit - but
         return events_until(
             subscription, lambda e: not (e.kind in kinds and owed.discard(e.device)) and not owed
         )
 
     with devices.subscribe("*", properties="count") as subscription:
         events = caught_up(devices, subscription)
+        known = {event.device for event in events if event.property}
+        events += until_each_has(subscription, "current", but=known)  # Or it would get no gap.
         faults.kill(hall, *nodes)
         events += until_each_has(subscription, "stale")
         hall.revive(*nodes)
