@@ -21,3 +21,5 @@ Storing the claims in the catalog was rejected, since devices would then need th
 With several hosts, a server's first start needs the catalog to have been served once. After a loss, a server with an empty folder takes a `disown`.
 The stand-in claims follow the configuration of the moment when the hall serves again, and know no host. Devices that were given to another server before then, and a server that was replaced before the loss and starts again on its old folder, are not covered.
 Nor is a second server that starts together with control nodes on old disks, if those have no claim of the first: an old etcd already says that there was no loss. A model that reviewed this showed that.
+
+Those three were [fixed later](two-servers-after-lost-claims.md).

@@ -35,4 +35,4 @@ The nodes that return are in the same state whether it was set or not, so they m
 The only remedy is never to finish such a setting. That was tried: with one control node left, the setting ended as `unknown`, and `wait()` had not returned after 5 minutes.
 `test_a_server_drives_on_without_a_quorum_and_returns_with_an_empty_disk` failed, and 0.3.1 lets people drive on so. Every loss of the majority would stop their scripts, and the value would still be lost with the disk.
 
-If the last control node outlives the server, it could hold the value meanwhile. Its etcd takes no write alone, and its broker stores nothing, so that needs a new message and a new file. It was not built.
+If the last control node outlives the server, it could hold the value meanwhile. Its etcd takes no write alone, and its broker stores nothing, so that needs a new message and a new file. It was [built later](setting-finished-with-one-copy.md).

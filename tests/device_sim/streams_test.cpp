@@ -157,7 +157,7 @@ TEST(Publisher, SendsASilentSubscriberOneWindowAndThenForgetsIt) {
     for (int change = 0; change < 2000; ++change) publisher.publish(0, change, {});
     for (const auto& [peer, messages] : publisher.flush(now, {})) {
       for (const Message& message : messages)
-        sent += std::get<Batch>(message).changes.size() * weight({});
+        sent += std::get<Batch>(message).changes.size() * weight(Change{});
     }
   }
   EXPECT_GE(sent, limits.window_bytes);

@@ -227,7 +227,39 @@ struct Answer {
   Body body;
 };
 
-using Message = std::variant<Open, Ack, Close, Begin, Batch, Request, Answer>;
+// ---- Between a server and the control nodes' depots, which keep its settings if etcd cannot
+
+struct DepotEntry {
+  std::string name;
+  std::int64_t round = 0;  // A higher one replaces it.
+  std::string bytes;
+};
+
+inline std::size_t weight(const DepotEntry& entry) {
+  return 32 + entry.name.size() + entry.bytes.size();
+}
+
+struct Deposit {
+  std::uint64_t id = 0;
+  std::int64_t life = 0;
+  std::vector<DepotEntry> entries;
+};
+
+// Asks for the next few entries by name.
+struct Inquiry {
+  std::uint64_t id = 0;
+  std::int64_t life = 0;
+  std::string after;
+};
+
+// Says that a deposit is on disk, or answers an inquiry.
+struct DepotAnswer {
+  std::uint64_t id = 0;
+  std::vector<DepotEntry> entries;
+};
+
+using Message =
+    std::variant<Open, Ack, Close, Begin, Batch, Request, Answer, Deposit, Inquiry, DepotAnswer>;
 
 // A set of brokers, as bits.
 using Routes = std::uint32_t;

@@ -18,8 +18,12 @@ Outcome not_stored(const std::string& cause) {
   return {Status::done, "it may not survive a restart: " + cause, Completion::unknown};
 }
 
-Outcome not_copied() {
-  return {Status::done, "it is on one disk only, until the control nodes take a copy"};
+SettingsCopy::Done on_copy(std::function<void(const Outcome&)> finish) {
+  return [finish = std::move(finish)](bool copied) {
+    finish(copied ? Outcome{}
+                  : Outcome{Status::done, "it is on one disk only, as no control node took a copy",
+                            Completion::unknown});
+  };
 }
 
 }  // namespace
@@ -142,18 +146,14 @@ void DeviceWriter::settle_when_kept(const CommandGate::Ticket& ticket, const Out
   writes_.offer([this] { finish_after_value([](const Outcome&) {}, std::nullopt); });
 }
 
-void DeviceWriter::finish_after_copy(const Finish& finish) {
-  services_.settings_copy.await(
-      device_, [finish](bool copied) { finish(copied ? Outcome{} : not_copied()); });
-}
-
 void DeviceWriter::finish_after_value(const Finish& finish, std::optional<Duration> due) {
   services_.syncer.await([this, finish, due](const std::string& failure) {
     if (!failure.empty()) finish(not_stored(failure));
-    finish_after_copy(finish);
+    services_.settings_copy.await(device_, on_copy(finish));
     if (!due) return;
-    services_.executor.post_after(*due - services_.uptime(), strand_,
-                                  [finish] { finish(not_copied()); });
+    services_.executor.post_after(*due - services_.uptime(), strand_, [this, finish] {
+      services_.settings_copy.deposit(device_, on_copy(finish));
+    });
   });
 }
 

@@ -40,7 +40,7 @@ class DeviceWriter {
   void await() { writes_.await(); }
   void log(std::string_view event, const CommandGate::Ticket& ticket, const Command& command,
            WallTime time);
-  // `due` is an uptime, after which the command no longer waits for the copy.
+  // `due` is an uptime, after which the command no longer waits for etcd alone to take the copy.
   void answer(const CommandGate::Ticket& ticket, CommandRecord record, const Outcome& outcome,
               Needs needs, std::optional<Duration> due);
   // Of a command that was answered as underway.
@@ -55,7 +55,6 @@ class DeviceWriter {
                         bool is_first, std::optional<Duration> due);
   void finish_after_value(const Finish& finish, std::optional<Duration> due);
   void finish_after_readings(const Finish& finish, std::optional<Duration> due);
-  void finish_after_copy(const Finish& finish);
   void write_values();
   // Returns why it failed, if it did.
   std::string try_write(const std::function<void()>& write) const;

@@ -24,7 +24,6 @@ constexpr Duration kTick = 50ms;
 constexpr Duration kBlocked = HostedDevice::kBlockedAfter;
 constexpr Duration kStalledAfter = 3s;
 constexpr Duration kClaimAgainAfter = 500ms;
-constexpr const char* kLastHost = "last host";  // Stored beside the stop mark.
 
 }  // namespace
 
@@ -37,7 +36,8 @@ class Server::Parts {
         was_damaged_(SettingsStore::set_aside_if_damaged(folder / "settings.sqlite")),
         settings_(folder / "settings.sqlite"),
         stop_mark_(config, name, settings_, stored_[StopMark::kOwner], holder_.boot, born_),
-        settings_copy_(config, name, settings_),
+        depots_(config, [this](Outbox out) { bus_->send(std::move(out)); }),
+        settings_copy_(config, name, settings_, depots_),
         handover_(config, name, settings_copy_),
         applied_log_(folder / "applied.jsonl"),
         devices_fingerprint_(devices_fingerprint(config)),
@@ -59,7 +59,7 @@ class Server::Parts {
     bus_.emplace(config, Bus::Kind::server, name, std::bind_front(&Parts::on_messages, this));
     bus_->listen();
     claim_keeper_.emplace(config, Directory(config), name, incarnation_, holder_, folder_owner_,
-                          past_of_folder());
+                          takes_over_);
     ticker_ = std::jthread([this, first = std::move(added.devices)](const std::stop_token& stop) {
       keep_house(stop, first);
     });
@@ -77,7 +77,6 @@ class Server::Parts {
 
  private:
   void keep_house(const std::stop_token& stop, const std::vector<HostedDevice*>& first);
-  ClaimKeeper::Past past_of_folder();
   void start(const std::vector<HostedDevice*>& devices);
   bool restore_settings(const std::vector<HostedDevice*>& devices);
   void follow_reloads(const std::stop_token& stop);
@@ -108,6 +107,7 @@ class Server::Parts {
   StopMark stop_mark_;
   // An operator has removed the owner of a folder that has some devices' values.
   const bool takes_over_ = folder_owner_.token().empty() && stored_.size() > 1;
+  DepotLink depots_;
   SettingsCopy settings_copy_;
   Handover handover_;
   Syncer syncer_{[this] { settings_copy_.sync(); }};
@@ -210,14 +210,6 @@ Server::Parts::Shortfall Server::Parts::grow(const Config& config) {
   }
 }
 
-ClaimKeeper::Past Server::Parts::past_of_folder() {
-  if (takes_over_) return ClaimKeeper::Past::taken_over;
-  const SettingsStore::Values& own = stored_[StopMark::kOwner];
-  const bool has_driven = own.contains(kLastHost) ? own.at(kLastHost) == Value(holder_.host)
-                                                  : SettingsCopy::has_begun_a_life(own);
-  return has_driven ? ClaimKeeper::Past::has_driven : ClaimKeeper::Past::none;
-}
-
 void Server::Parts::start(const std::vector<HostedDevice*>& devices) {
   for (HostedDevice* device : devices) device->start([this] { ++started_; });
 }
@@ -232,7 +224,6 @@ bool Server::Parts::restore_settings(const std::vector<HostedDevice*>& devices) 
   }
   try {
     stop_mark_.reconcile();
-    settings_copy_.store(StopMark::kOwner, {{kLastHost, holder_.host}});
     settings_copy_.reconcile(stored_, takes_over_, syncer_);
     handover_.receive(groups, stored_, takes_over_);
     if (takes_over_) claim_keeper_->finish_takeover();
@@ -281,6 +272,7 @@ void Server::Parts::keep_house(const std::stop_token& stop,
     std::unique_lock lock(mutex_);
     gate_.on_tick(uptime());
     lock.unlock();
+    depots_.on_tick();
     disk_watch_.on_tick(std::chrono::steady_clock::now());
     if (serving_ && history_writer_->take_wants_all()) publisher_thread_.record_all();
     const ClaimKeeper::Status::Kind status = claim_keeper_->status().kind;
@@ -307,6 +299,7 @@ void Server::Parts::on_messages(const Peer& from, std::vector<Message> messages)
       [&](Request& request) {
         if (serving_) on_request(from, std::move(request));
       },
+      [&](DepotAnswer& answer) { depots_.on_answer(std::move(answer)); },
       [](auto&) {}};
   for (Message& message : messages) std::visit(handle, message);
 }

@@ -102,6 +102,10 @@ class EtcdMember::Keeper {
     context_.stop();
   }
 
+  void set_checked(bool checked) {
+    if (relay_) relay_->set_checked(checked);
+  }
+
   [[nodiscard]] Status status() const {
     const std::scoped_lock lock(mutex_);
     return status_;
@@ -446,6 +450,8 @@ EtcdMember::~EtcdMember() = default;
 
 EtcdMember::Status EtcdMember::status() const { return keeper_->status(); }
 void EtcdMember::give_up_damaged_data() { keeper_->note_damage(); }
+void EtcdMember::set_checked(bool checked) { keeper_->set_checked(checked); }
+
 void EtcdMember::set_leaving(bool leaving) { keeper_->set_leaving(leaving); }
 
 }  // namespace trainline

@@ -28,6 +28,9 @@ class EtcdMember {
   [[nodiscard]] Status status() const;
   // It leaves the cluster if the others have a quorum without it, and rejoins when told to stay.
   void set_leaving(bool leaving);
+  // Whether the node has found, since it started, that etcd has forgotten nothing or has been
+  // mended.
+  void set_checked(bool checked);
   // The member sets its data aside, and goes on like one that has lost its disk.
   void give_up_damaged_data();
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "etcd/gateway.h"
 #include "http/server.h"
 
@@ -11,10 +13,15 @@ namespace trainline::etcd {
 // Stop the relay, destroy `context`, and only then destroy the relay.
 class Relay {
  public:
+  // The field in which each answer says what set_checked() was last told.
+  static constexpr const char* kChecked = "checked";
+
   Relay(asio::io_context& context, Gateway& local, const Config& config, NodeId self);
   void stop() { server_.stop(); }
+  void set_checked(bool checked) { checked_ = checked; }  // From any thread.
 
  private:
+  std::atomic<bool> checked_ = false;
   http::Server server_;
 };
 

@@ -14,6 +14,7 @@
 #include "device_recorder/recorder.h"
 #include "device_server/groups.h"
 #include "device_server/ownership/lost_claims.h"
+#include "device_server/stores/depot.h"
 #include "etcd/etcd_log.h"
 #include "etcd/etcd_member.h"
 #include "files/import/gain_file.h"
@@ -57,20 +58,27 @@ class ControlNode final : public NodeWrapper {
             log_, [this]() -> const Catalog& { return control_.catalog(); },
             [this](const BeginEpoch& begin) {
               lost_claims_.on_epoch(config_, raw(begin.epoch), begin.copy.has_value());
+              tell_whether_checked();
             }),
         recorder_(config),
         catalog_file_(config.node_dir(host.self())),
-        control_(host, config, tap_, catalog_file_, &recorder_) {}
+        control_(host, config, tap_, catalog_file_, &recorder_),
+        self_(host.self()) {
+    open_depot();
+  }
 
   Duration on_tick() override {
     control_.set_duty(!draining_              ? Duty::serving
                       : member_.status().left ? Duty::drained
                                               : Duty::draining);
+    has_served_ |= control_.serves_catalog();
+    tell_whether_checked();
     return NodeWrapper::on_tick();
   }
   void on_roster() override {
     NodeWrapper::on_roster();
     recorder_.reload(config_);
+    open_depot();
     console_.restart();
   }
   void set_draining(bool draining) override {
@@ -96,6 +104,13 @@ class ControlNode final : public NodeWrapper {
 
  private:
   Node& inner() override { return control_; }
+  void open_depot() {
+    if (!depot_ && !config_.devices.empty()) depot_.emplace(config_, self_);
+  }
+  // Only the catalog's witnesses can tell that etcd's disks are old or empty.
+  void tell_whether_checked() {
+    member_.set_checked(has_served_ && lost_claims_.has_made_up_for_all());
+  }
 
   const Config& config_;  // The host's, which follows a reload.
   EtcdMember member_;
@@ -108,6 +123,9 @@ class ControlNode final : public NodeWrapper {
   devices::Recorder recorder_;
   DiskCatalogFile catalog_file_;
   Control control_;
+  NodeId self_;
+  std::optional<devices::Depot> depot_;
+  bool has_served_ = false;
   bool draining_ = false;
 };
 

@@ -42,6 +42,7 @@ class Control : public Node {
   void set_duty(Duty duty) { duty_ = duty; }
   void describe(nlohmann::json& status) override;
   [[nodiscard]] const Catalog& catalog() const { return keeper_.catalog(); }
+  [[nodiscard]] bool serves_catalog() const { return keeper_.writable(); }
 
  private:
   void follow_beam();

@@ -114,6 +114,43 @@ def test_what_has_only_just_finished_outlives_the_disk(rig, change):
     assert holds()
 
 
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_what_finished_with_one_control_node_left_outlives_the_disk(rig, tmp_path, disk):
+    hall, devices = start_with_valve(rig)
+    folder = hall.folders[SERVER]
+    devices["MOTOR"].speed = 8
+    with faults.paused(hall, SERVER):
+        backup = shutil.copytree(folder, tmp_path / "backup")
+    faults.kill(hall, "control-1", "control-2")
+    for device, _, _, new, make in reversed(CHANGES.values()):
+        make(devices[device], new)
+    faults.kill(hall, SERVER, "control-0")
+    hall.wipe(SERVER)
+    if disk == "old":
+        shutil.copytree(backup, folder)
+    hall.revive(*hall.spec.nodes("control"))
+    hall.revive(SERVER)
+    devices = trainline.connect(hall.cli.config, timeout=60)
+    for device, name, _, new, _ in CHANGES.values():
+        assert devices[device].get(name) == new
+
+
+def test_a_setting_that_no_control_node_takes_does_not_finish_and_holds_up_no_stop(rig):
+    hall, devices = start_with_valve(rig)
+    motor = devices["MOTOR"]
+    motor.speed = 0.01
+    move = motor.set("targetPosition", 50)
+    faults.kill(hall, "control-1", "control-2")
+    (hall.folders["control-0"] / "settings-depot.sqlite-wal").unlink(missing_ok=True)
+    (hall.folders["control-0"] / "settings-depot.sqlite-wal").mkdir()
+    setting = motor.set("speed", 0.02)
+    motor.call("stop")
+    with pytest.raises(trainline.Interrupted):
+        move.wait()
+    with pytest.raises(trainline.Unknown, match="on one disk only"):
+        setting.wait()
+
+
 def volatile_disk(rig):
     need_privileges()
     if not Path("/dev/loop-control").exists():

@@ -42,6 +42,10 @@ class Supply(trainline.Driver):
         self.after(0, self.off)
 
     @trainline.command
+    def burn_out(self):
+        self.after(0, lambda: self.off() or 1 / 0)
+
+    @trainline.command
     def stop(self):
         pass
 
@@ -69,8 +73,7 @@ class Lab:
                 program.kill() if crashes else program.terminate()
 
     def set_with_copy(self, name, value):
-        while "one disk" in self.hall.cli("set", "S", name, value, "--timeout", 60).err:
-            pass
+        self.hall.cli("set", "S", name, value, "--timeout", 60).ok()
 
     def lose_disk(self):
         shutil.rmtree(self.hall.folder / "data/lab")
@@ -129,8 +132,7 @@ def test_values_from_a_copy_wait_until_they_are_confirmed(rig, chosen):
     with lab.life(crashes=True) as supply:
         lab.set_with_copy("volts", 500)
         faults.kill(lab.hall, "control-1", "control-2")
-        reply = lab.hall.cli("set", "S", "volts", 20, "--timeout", 60)
-        assert reply.code == 0 and "on one disk only" in reply.err
+        lab.set_with_copy("volts", 20)  # Only control-0 has it.
     faults.kill(lab.hall, "control-0")
     lab.lose_disk()
     lab.hall.revive("control-1", "control-2")
@@ -185,9 +187,18 @@ def test_a_restore_starts_a_device_that_waits_for_several_settings(rig):
         # One is not the last known value, and the other is not the class's first.
         trainline.connect(lab.hall.cli.config, timeout=60).restore({"S": {"volts": 100, "gain": 8}})
         assert (supply.state, supply.given, supply.gain) == ("ON", 100, 8)
-        faults.kill(lab.hall, "control-1", "control-2")
-        with pytest.warns(UserWarning, match="on one disk only"):
-            supply.volts = 30
+
+
+def test_a_reset_confirms_no_value_that_the_status_has_not_named(rig):
+    lab = Lab(rig)
+    with lab.life(crashes=True) as supply:
+        lab.set_with_copy("volts", 500)
+        supply.burn_out()
+        await_value(supply, "state", "ERROR")
+        supply.lock("after", 3600)  # It waits for the copy of all else.
+    lab.lose_disk()
+    with lab.life() as supply:
+        assert "volts = 500" in supply.status and "may be old: gain" in supply.status
 
 
 @pytest.mark.parametrize("copy", ["whole", "maybe old", "lost"])

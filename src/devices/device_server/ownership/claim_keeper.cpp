@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "config/addresses.h"
 #include "device_bus/bus.h"
@@ -32,10 +33,12 @@ std::string remedy(const std::string& server) {
 
 class Unfounded : public std::runtime_error {
  public:
-  Unfounded()
-      : std::runtime_error(
+  explicit Unfounded(const std::string& server)
+      : std::runtime_error(fmt::format(
             "it waits for the control nodes to serve the catalog, which tells whether they have "
-            "lost another server's claims") {}
+            "lost another server's claims. If no other server can be driving its devices, "
+            "`trainline disown {}` ends the wait",
+            server)) {}
 };
 
 std::string waiting_cause(const std::runtime_error& error) {
@@ -48,12 +51,12 @@ std::string waiting_cause(const std::runtime_error& error) {
 
 ClaimKeeper::ClaimKeeper(const Config& config, const Directory& directory,
                          const std::string& server, Incarnation incarnation, ProcessIdentity holder,
-                         FolderOwner folder, Past past)
+                         FolderOwner folder, bool takes_over)
     : one_machine_(!spans_hosts(config)),
       server_(server),
       prefix_(fmt::format("{}/{:016x}/", server, raw(incarnation))),
       holder_(std::move(holder)),
-      past_(past),
+      takes_over_(takes_over),
       sets_{make_set(0, directory, directory.hosted_by(server))},
       folder_(std::move(folder)),
       registry_(config),
@@ -139,7 +142,7 @@ std::string ClaimKeeper::secure(ClaimSet& set) {
   }
   std::string obstacle = set.confirmed ? "" : find_obstacle(set);
   set.confirmed = obstacle.empty();
-  set.was_confirmed |= set.confirmed;
+  if (set.confirmed && !std::exchange(set.was_confirmed, true)) disowned_before_.reset();
   return obstacle;
 }
 
@@ -148,24 +151,48 @@ std::string ClaimKeeper::secure_all() {
   for (ClaimSet& set : sets_) {
     if (std::string obstacle = secure(set); !obstacle.empty()) return obstacle;
   }
-  const std::string stand_ins = LostClaims::prefix_of(server_);
-  const bool is_the_lost_one = past_ == Past::has_driven || !sets_[0].claims.empty();
-  if (!one_machine_ && is_the_lost_one && registry_.count(stand_ins) != 0) {
-    registry_.remove(stand_ins);
-  }
+  if (!one_machine_) remove_own_stand_ins();
   return "";
+}
+
+// Only a server that has held a device all along knows that no other drives it. Its folder does not
+// tell that, since it may have been replaced. Nor does the configuration, which may have changed.
+void ClaimKeeper::remove_own_stand_ins() {
+  const std::string prefix = LostClaims::prefix_of(server_);
+  if (registry_.count(prefix) == 0) return;
+  std::set<std::string_view> held;
+  for (const ClaimSet& set : sets_) {
+    for (const Directory::Entry& device : set.devices) held.insert(device.name);
+  }
+  for (const Registry::Entry& entry : registry_.list()) {
+    const auto claim = entry.key.starts_with(prefix) ? decode_claim(entry.claim) : std::nullopt;
+    if (!claim) continue;
+    const auto devices = Directory(claim->placements, claim->device_servers).hosted_by(server_);
+    if (std::ranges::all_of(devices, [&](const auto& it) { return held.contains(it.name); })) {
+      registry_.remove(entry.key);
+    }
+  }
+}
+
+void ClaimKeeper::require_all_claims() {
+  const Registry::Standing standing = registry_.standing_of(server_);
+  if (standing.has_all_claims) return;
+  if (!disowned_before_) disowned_before_ = standing.times_disowned;
+  if (standing.times_disowned <= *disowned_before_) throw Unfounded(server_);
 }
 
 std::string ClaimKeeper::find_lost_claim(const ClaimSet& set) {
   if (one_machine_ || set.was_confirmed || set.claims.empty()) return "";
-  const bool is_back = past_ == Past::has_driven && &set == sets_.data();
-  if (!is_back && !registry_.is_founded()) throw Unfounded();
+  require_all_claims();
   for (const Registry::Entry& entry : registry_.list()) {
     const std::optional<Claim> claim = stands_in(entry) ? decode_claim(entry.claim) : std::nullopt;
-    if (!claim || (claim->server == server_ && past_ == Past::has_driven)) continue;
+    if (!claim) continue;
     if (const auto device = claim->any_of(set.devices)) {
-      return fmt::format("the control nodes have lost their records, and {} may still drive {}{}",
-                         claim->server, *device, remedy(claim->server));
+      return fmt::format(
+          "the control nodes have lost their records, and {0} may still drive {1}, as may any "
+          "server that had it earlier. Stop them; or, if certainly none of them is running, run "
+          "`trainline disown {0}`",
+          claim->server, *device);
     }
   }
   return "";
@@ -178,7 +205,7 @@ bool ClaimKeeper::owns_folder() {
   const std::string token = registry_.folder_token(
       server_, unowned ? fmt::format("{:016x}", random_id()) : folder_.token());
   if (!unowned && token != folder_.token()) return false;
-  if (unowned && past_ != Past::taken_over) folder_.adopt(token);
+  if (unowned && !takes_over_) folder_.adopt(token);
   token_ = token;
   return true;
 }
@@ -227,7 +254,10 @@ std::string ClaimKeeper::find_obstacle(const ClaimSet& set) {
 }
 
 bool disown(const Config& config, const std::string& server) {
-  return Registry(config).remove(server + '/') != 0;
+  Registry registry(config);
+  const bool held = registry.remove(server + '/') != 0;
+  registry.note_disowned(server);
+  return held;
 }
 
 }  // namespace trainline::devices

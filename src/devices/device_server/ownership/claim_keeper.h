@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -25,15 +26,9 @@ class ClaimKeeper {
     std::string cause;  // Unless it is held.
   };
 
-  // Of the server's folder.
-  enum class Past : std::uint8_t {
-    none,        // It has driven nothing from this machine.
-    taken_over,  // An operator has removed its owner.
-    has_driven,
-  };
-
+  // `takes_over` if an operator has removed the folder's owner.
   ClaimKeeper(const Config& config, const Directory& directory, const std::string& server,
-              Incarnation incarnation, ProcessIdentity holder, FolderOwner folder, Past past);
+              Incarnation incarnation, ProcessIdentity holder, FolderOwner folder, bool takes_over);
 
   // Once held, it stays so, whatever the network does, unless the server is disowned and replaced.
   [[nodiscard]] Status status();
@@ -62,6 +57,8 @@ class ClaimKeeper {
   // These return what stands in the set's way, or "". They throw if the registry is out of reach.
   std::string secure(ClaimSet& set);
   std::string secure_all();
+  void remove_own_stand_ins();
+  void require_all_claims();
   std::string find_lost_claim(const ClaimSet& set);
   std::string find_obstacle(const ClaimSet& set);
 
@@ -69,12 +66,13 @@ class ClaimKeeper {
   const std::string server_;
   const std::string prefix_;  // Of this incarnation's keys.
   const ProcessIdentity holder_;
-  const Past past_;
+  const bool takes_over_;
 
   std::mutex registry_mutex_;
   std::vector<ClaimSet> sets_;
   FolderOwner folder_;
   std::string token_;  // The registry's, once the folder has been checked against it.
+  std::optional<std::uint64_t> disowned_before_;  // Since it has waited for the catalog.
   Registry registry_;
 
   std::mutex mutex_;

@@ -32,18 +32,19 @@ std::map<std::string, std::string> stand_in_claims(const Config& config) {
 
 void LostClaims::on_epoch(const Config& config, std::uint64_t epoch, bool is_from_a_copy) {
   if (!spans_hosts(config)) return;  // No server can be cut off.
-  if (is_from_a_copy) last_loss_ = std::max(last_loss_, epoch);
+  if (!is_from_a_copy) return;
+  last_loss_ = std::max(last_loss_, epoch);
   if (thread_.joinable()) thread_.request_stop();
   // The new thread waits for the old, since the node's own must not.
-  thread_ = std::jthread([config, loss = last_loss_,
+  thread_ = std::jthread([this, config, loss = last_loss_,
                           before = std::move(thread_)](const std::stop_token& stop) mutable {
     before = {};
     Registry registry(config);
     for (; !stop.stop_requested(); std::this_thread::sleep_for(kRetryEvery)) {
       try {
-        const auto claims =
-            loss == 0 ? std::map<std::string, std::string>{} : stand_in_claims(config);
-        return registry.make_up_for(loss, claims);
+        registry.make_up_for(loss, stand_in_claims(config));
+        made_up_for_ = loss;
+        return;
       } catch (const std::runtime_error&) {
         // The next try asks another control node.
       }

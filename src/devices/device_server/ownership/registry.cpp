@@ -6,6 +6,7 @@
 
 #include "config/roster.h"
 #include "etcd/gateway.h"
+#include "etcd/relay.h"
 
 namespace trainline::devices {
 namespace {
@@ -15,6 +16,7 @@ using etcd::Json;
 // Running halls have their claims under this name.
 const std::string kRoot = "deeds/";
 const std::string kCopiesRoot = "device-settings/";
+const std::string kDisownedRoot = "deeds-disowned/";
 constexpr const char* kLastLoss = "deeds-lost";
 constexpr Duration kTimeout = 1s;
 constexpr unsigned kMostTries = 4;
@@ -125,8 +127,17 @@ void Registry::make_up_for(std::uint64_t loss, const std::map<std::string, std::
   put(kLastLoss, mark);
 }
 
-bool Registry::is_founded() {
-  return etcd::number(members_->post("range", {{"key", etcd::to_base64(kLastLoss)}}), "count") != 0;
+Registry::Standing Registry::standing_of(const std::string& server) {
+  const Json found = members_->post("range", {{"key", etcd::to_base64(kDisownedRoot + server)}});
+  Standing standing{etcd::field(found, etcd::Relay::kChecked) == true};
+  for (const Json& pair : etcd::field(found, "kvs")) {
+    standing.times_disowned = etcd::number(pair, "version");
+  }
+  return standing;
+}
+
+void Registry::note_disowned(const std::string& server) {
+  members_->post("put", {{"key", etcd::to_base64(kDisownedRoot + server)}});
 }
 
 std::string Registry::folder_token(const std::string& server, const std::string& offered) {

@@ -32,10 +32,14 @@ class Registry {
   // Tries each control node in turn. Returns how many keys went.
   std::size_t remove(const std::string& prefix);
   // Adds these claims, by key, unless that has been done for this loss of claims or a later one.
-  // `loss` is the catalog's epoch that followed it, or 0 to say that there has been none.
+  // `loss` is the catalog's epoch that followed it.
   void make_up_for(std::uint64_t loss, const std::map<std::string, std::string>& claims);
-  // Whether that has been done at all. Until then, any claim may be missing.
-  bool is_founded();
+  struct Standing {
+    bool has_all_claims = false;  // Or stand-ins. Only known in a hall of several hosts.
+    std::uint64_t times_disowned = 0;
+  };
+  Standing standing_of(const std::string& server);
+  void note_disowned(const std::string& server);
   // The token of that server's folder (folder_owner.h). If there is none yet, it becomes `offered`.
   std::string folder_token(const std::string& server, const std::string& offered);
 

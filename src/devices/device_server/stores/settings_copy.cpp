@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/archive.h"
+#include "device_bus/bus.h"
 #include "device_protocol/directory.h"
 #include "device_server/settings/freshness.h"
 #include "device_server/settings/kept_values.h"
@@ -31,6 +32,9 @@ constexpr std::size_t kFullCallBytes = 100'000;  // One value of 64 KiB may come
 constexpr Duration kPatienceForTheDisk = 2s;
 constexpr Duration kTryAgainAfter = 100ms;
 constexpr Duration kPatience = 2500ms;  // Enough for the control nodes to choose a new leader.
+// A dead control node holds up a start for so long. A backup can be behind without showing it.
+constexpr Duration kPatienceForDepots = 500ms;
+constexpr Duration kPatienceForDepotsIfBehind = 5s;
 
 // etcd clears its own log away every 30 s, in files of 64 MB. So that it never needs more than two,
 // the hall's servers share these rates, and two such bursts.
@@ -74,9 +78,9 @@ auto next_after(Map& map, const std::string& key) {
   return after == map.end() ? map.begin() : after;
 }
 
-void let_go(const auto& waiters, bool copied) {
+void let_go(const auto& waiters) {
   for (const auto& [device, dones] : waiters) {
-    for (const auto& done : dones) done(copied);
+    for (const auto& done : dones) done(true);
   }
 }
 
@@ -86,20 +90,25 @@ struct SettingsCopy::Call {
   Copies copies;
   Registry::Copies encoded;
   std::size_t bytes = 0;
-  Waiters waiters;  // For nothing but this call.
+  std::size_t name_bytes = 0;  // A request repeats each name in a condition.
+  Waiters waiters;             // For nothing but this call.
 
   [[nodiscard]] bool is_full() const {
-    return copies.size() >= kMostPerCall || bytes >= kFullCallBytes;
+    return copies.size() >= kMostPerCall || bytes + name_bytes >= kFullCallBytes;
   }
   void add(Copies::node_type copy) {
     bytes += copy.key().size() + (encoded[copy.key()] = to_archive(copy.mapped())).size();
+    name_bytes += copy.key().size();
     copies.insert(std::move(copy));
   }
 };
 
-SettingsCopy::SettingsCopy(const Config& config, std::string server, SettingsStore& settings)
+SettingsCopy::SettingsCopy(const Config& config, std::string server, SettingsStore& settings,
+                           DepotLink& depots)
     : server_(std::move(server)),
       settings_(settings),
+      depots_(depots),
+      life_id_(static_cast<std::int64_t>(random_id())),
       share_(share_of_each_server(config)),
       registry_(config),
       thread_([this](const std::stop_token& stop) { send(stop); }) {}
@@ -130,10 +139,22 @@ std::map<std::string, SettingsStore::Values> SettingsCopy::read_values(Registry&
   return devices;
 }
 
+SettingsCopy::Copies SettingsCopy::with_deposits(Copies copies, const Value& life,
+                                                 bool is_behind) const {
+  if (number_in(life) == 0) return copies;
+  const Duration patience = is_behind ? kPatienceForDepotsIfBehind : kPatienceForDepots;
+  for (const DepotEntry& entry : depots_.collect(number_in(life), patience)) {
+    auto copy = from_archive<Copy>(entry.bytes);
+    if (copy && copy->round > copies[entry.name].round) copies[entry.name] = std::move(*copy);
+  }
+  return copies;
+}
+
 void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& stored, bool disk_wins,
                              Syncer& syncer) {
   if (disk_wins) registry_.remove_copies(server_);
   Copies copies = read_all(registry_, server_);
+  const Value last_life = copies[Registry::kLife].value;
   const auto take_number = [&](const char* name) {
     const auto copy = copies.extract(name);
     return copy ? copy.mapped().round : 0;
@@ -141,13 +162,15 @@ void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& store
   const Watermark disk{number_in(stored[kOwner][kRound]), number_in(stored[kOwner][kChange])};
   Watermark copied{take_number(Registry::kLife), take_number(kLateChange)};
   const bool is_whole = take_number(kWholeLife) == copied.round;
-  for (const auto& [name, copy] : copies) copied.round = std::max(copied.round, copy.round);
+  const Copies newest =
+      is_whole ? copies : with_deposits(copies, last_life, disk.round < copied.round);
+  for (const auto& [name, copy] : newest) copied.round = std::max(copied.round, copy.round);
   const bool has_no_copy = copied.round == 0 && stored[kOwner][kLoss] == Value{true};
   if (!maybe_outdated_) maybe_outdated_ = has_no_copy || may_be_outdated(disk, copied, is_whole);
   std::int64_t round = std::max(disk.round, copied.round);
   round += kRoundsPerLife - round % kRoundsPerLife;
   std::map<std::string, SettingsStore::Values> missed;
-  for (const auto& [name, copy] : copies) {
+  for (const auto& [name, copy] : newest) {
     if (copy.round <= disk.round) continue;
     stored[copy.device][copy.property] = missed[copy.device][copy.property] = copy.value;
   }
@@ -161,7 +184,7 @@ void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& store
   const auto synced = std::make_shared<std::promise<void>>();
   syncer.await([synced](const std::string& /*failure*/) { synced->set_value(); });
   synced->get_future().wait_for(kPatienceForTheDisk);
-  registry_.put_copies(server_, {{Registry::kLife, to_archive(Copy{round})}});
+  registry_.put_copies(server_, {{Registry::kLife, to_archive(Copy{round, {}, {}, life_id_})}});
   if (!missed.empty()) {
     spdlog::warn(
         "its folder is empty or old, so {} device(s) get their settings and locks from the control "
@@ -175,10 +198,6 @@ void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& store
 
 void SettingsCopy::note_loss(std::map<std::string, SettingsStore::Values>& stored) {
   store(kOwner, {{kLoss, stored[kOwner][kLoss] = true}});
-}
-
-bool SettingsCopy::has_begun_a_life(const SettingsStore::Values& own) {
-  return own.contains(kRound);
 }
 
 void SettingsCopy::store(const std::string& device, const SettingsStore::Values& values) {
@@ -216,7 +235,23 @@ void SettingsCopy::await(const std::string& device, Done done) {
   wake_.notify_one();
   if (!out_of_reach_) return dones.push_back(std::move(done));
   lock.unlock();
-  done(false);
+  deposit(device, std::move(done));
+}
+
+void SettingsCopy::deposit(const std::string& device, Done done) {
+  std::vector<DepotEntry> entries;
+  const auto add_from = [&, prefix = device + '/'](const Copies& copies) {
+    for (auto next = copies.lower_bound(prefix);
+         next != copies.end() && next->first.starts_with(prefix); ++next) {
+      const auto& [name, copy] = *next;
+      if (copy.device == device) entries.push_back({name, copy.round, to_archive(copy)});
+    }
+  };
+  std::unique_lock lock(mutex_);
+  add_from(unsent_);
+  if (sending_ != nullptr) add_from(*sending_);
+  lock.unlock();
+  depots_.deposit(life_id_, std::move(entries), std::move(done));
 }
 
 void SettingsCopy::store_change_number(std::int64_t number) {
@@ -289,7 +324,7 @@ SettingsCopy::Waiters SettingsCopy::take_back(Call& call) {
   Waiters given_up;
   if (out_of_reach_ || now - failing_since_.value_or(now) < kPatience) return given_up;
   out_of_reach_ = true;
-  spdlog::warn("the control nodes take no copy of its settings, so new ones are only on its disk");
+  spdlog::warn("no majority of the control nodes takes its settings, so it gives them to each");
   for (auto& [device, dones] : waiters_) given_up[device] = std::exchange(dones, {});
   return given_up;
 }
@@ -307,11 +342,13 @@ void SettingsCopy::send(const std::stop_token& stop) {
     const Waiters served = serves ? take_awaited(call) : Waiters{};
     const std::size_t awaited_bytes = call.bytes;
     if (for_others.is_left(now) || last) take_others(call);
+    sending_ = &call.copies;
     lock.unlock();
-    let_go(served, true);
+    let_go(served);
     const bool sent = !call.copies.empty() && put(call);
-    if (sent) let_go(call.waiters, true);
+    if (sent) let_go(call.waiters);
     lock.lock();
+    sending_ = nullptr;
     if (sent) {
       out_of_reach_ = false;
       for_awaited.spend(awaited_bytes);
@@ -322,7 +359,9 @@ void SettingsCopy::send(const std::stop_token& stop) {
       if (stop.stop_requested()) return;
       const Waiters given_up = take_back(call);
       lock.unlock();
-      let_go(given_up, false);
+      for (const auto& [device, dones] : given_up) {
+        for (const Done& done : dones) deposit(device, done);
+      }
       lock.lock();
       wake_.wait_for(lock, stop, kTryAgainAfter, [] { return false; });
     }
