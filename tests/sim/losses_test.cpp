@@ -177,7 +177,7 @@ TEST_P(Losses, NoRunStartsOnConstantsThatAreGone) {
   rest();
   const auto& dark = start({.trains = 10, .dark = true});
   rest();
-  const Fault fault = mount_late(*hall, StorageSet::first(2));
+  const Fault fault = mount_late(*hall, StorageSet::first(3));
   for (const Duration wait : {2s, 20s}) {
     hall->wait(wait);
     EXPECT_THAT(hall->await(hall->client().start({.trains = 1}), kLimit).value().cause,
@@ -194,11 +194,11 @@ TEST_P(Losses, NorBeforeNodesThatAreBackHaveLookedForTheirConstants) {
   rest();
   start({.trains = 10, .dark = true});
   rest();
-  for (const unsigned node : {0U, 1U}) swap_disk(*hall, node, {}).heal();
+  for (const unsigned node : {0U, 1U, 2U}) swap_disk(*hall, node, {}).heal();
   const auto is_ready = [&](unsigned node) {
     return hall->status(storage_node(node)).value("ready", false);
   };
-  until([&] { return is_ready(0) && is_ready(1); });
+  until([&] { return is_ready(0) && is_ready(1) && is_ready(2); });
   EXPECT_THAT(hall->await(hall->client().start({.trains = 1}), kLimit).value().cause,
               testing::HasSubstr("no longer has dark run 3's constants"));
 }
@@ -208,7 +208,7 @@ TEST_P(Losses, LostConstantsAreReplacedByAGoodDarkRunAndAWorseOneIsNamed) {
   rest();
   const auto& lost = start({.trains = 10, .dark = true});
   rest();
-  for (const unsigned node : {0U, 1U}) swap_disk(*hall, node, {}).heal();
+  for (const unsigned node : {0U, 1U, 2U}) swap_disk(*hall, node, {}).heal();
   until([&] { return !destroyed_constants(lost).empty(); });
 
   const auto& worse = start({.trains = 2, .dark = true});

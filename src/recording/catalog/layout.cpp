@@ -84,6 +84,35 @@ void add_parity_for_further_aims(const RunSettings& run, StorageSet nodes, Stora
   }
 }
 
+// Stored among a placement's further aims. It is no loss, so nothing else takes it for an aim.
+constexpr Tolerance kSpareConstants{};
+
+// Adds nodes until the holders meet the floor after `loss`, wherever the nodes that are left do.
+void add_spare_holders(const Protection& protection, Tolerance loss, StorageSet nodes,
+                       unsigned home, StorageSet& holders) {
+  const Tolerance floor{protection.floor.any, std::min(protection.floor.of, loss.of)};
+  const std::vector<StorageSet> groups = protection.domains(loss.of, nodes);
+  while (true) {
+    StorageSet unused;
+    for (const StorageSet domain : protection.domains(floor.of, nodes)) {
+      if ((domain & holders).empty()) unused = unused | domain;
+    }
+    std::vector<std::size_t> copies;         // In each group.
+    std::map<std::size_t, StorageSet> open;  // The nodes that would help, by their group's copies.
+    for (const StorageSet group : groups) {
+      const std::size_t count = protection.domains(floor.of, holders & group).size();
+      copies.push_back(count);
+      if (count <= floor.any && !(group & unused).empty()) {
+        open[count] = open[count] | (group & unused);
+      }
+    }
+    std::ranges::sort(copies);
+    if (open.empty() || std::reduce(copies.begin(), copies.end() - loss.any) > floor.any) return;
+    const StorageSet later = open.begin()->second - StorageSet::first(home);
+    holders.insert((later.empty() ? open.begin()->second : later).lowest());
+  }
+}
+
 }  // namespace
 
 Tolerance tolerance_on(const RunSettings& run, StorageSet nodes) {
@@ -253,7 +282,20 @@ StorageSet constants_holders(const RunSettings& run, StorageSet nodes, unsigned 
       holders.insert(last);
     }
   }
+  if (!has_spare_constants(run.protection)) return holders;
+  for (const Tolerance goal : run.protection.goals_on(nodes)) {
+    add_spare_holders(run.protection, goal, nodes, home, holders);
+  }
   return holders;
+}
+
+RunSettings with_spare_constants(RunSettings rule) {
+  if (rule.redundancy) rule.protection.further_aims.push_back(kSpareConstants);
+  return rule;
+}
+
+bool has_spare_constants(const Protection& protection) {
+  return std::ranges::count(protection.further_aims, kSpareConstants) != 0;
 }
 
 bool can_rebuild(ModuleSet present, const Copies& copies, StorageSet without) {

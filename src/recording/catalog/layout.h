@@ -44,8 +44,12 @@ Layout landed_layout(const RunSettings& run, const Verdict& verdict);
 Layout layout_in(const Run& run, const Placement& placement, const Verdict& verdict);
 
 // The nodes that keep a module's constants: its usual one, and one of another group for each
-// loss that is to be survived, and any more that further aims take.
+// loss that is to be survived, and any more that further aims and spare copies take.
 StorageSet constants_holders(const RunSettings& run, StorageSet nodes, unsigned module);
+// Trains go on being saved after the loss that is aimed for, and cannot wait for the repair of
+// their constants. With spare copies, what is left of those after that loss still meets the floor.
+RunSettings with_spare_constants(RunSettings rule);
+bool has_spare_constants(const Protection& protection);
 
 // Where copies of a train's pieces are known to be.
 using Copies = std::map<Part, StorageSet>;

@@ -80,9 +80,12 @@ std::uint64_t bytes_kept_for_closing(const Config& config) {
 std::uint64_t bytes_for_constants(const Config& config, const Catalog& catalog,
                                   const RunSettings& rule, StorageSet nodes) {
   if (!rule.dark || nodes.empty()) return 0;
+  const RunSettings spare = with_spare_constants(rule);
   std::array<unsigned, StorageSet::kCapacity> modules{};
   for (unsigned module = 0; module < rule.shape.modules; ++module) {
-    for (const unsigned node : constants_holders(rule, nodes, module).members()) ++modules.at(node);
+    for (const unsigned node : constants_holders(spare, nodes, module).members()) {
+      ++modules.at(node);
+    }
   }
   return std::ranges::max(modules) *
          most_constants_bytes(config, rule, catalog.find(rule.dark_run));

@@ -165,8 +165,8 @@ def test_the_bytes_of_a_damaged_only_copy_stay_and_count_again_once_they_read(ri
 def test_a_run_is_refused_while_storage_lacks_its_constants(rig):
     # Replayed frames have light, so a second dark run of them may rightly be passed over.
     hall = start(rig, dark=True, synthetic=True)
-    take_disks(hall, *VICTIMS)
-    hall.revive(*VICTIMS)
+    take_disks(hall, "storage-2", *VICTIMS)
+    hall.revive("storage-2", *VICTIMS)
     reply = hall.cli("run", "start", "--trains", 1)
     assert reply.code == 3 and "no longer has dark run 1's constants" in reply.err, reply
     record(hall, "--processing", "raw")

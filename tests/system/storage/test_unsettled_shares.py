@@ -126,12 +126,12 @@ def test_no_run_starts_before_its_constants_meet_a_raised_floor(rig):
     with ExitStack() as slow:
         for node in hall.spec.nodes("storage"):
             slow.enter_context(disks.capped(node, 300e3))
-        edit(rig, hall, hall_keys=floor_of(2, "node"))
+        edit(rig, hall, hall_keys=floor_of(3, "node"))
         hall.cli("reload").ok()
         start = hall.cli("run", "start", "--trains", 1)
-        assert "too few copies" in start.text or len(holders_of_constants(hall, 2)) >= 3, start
+        assert "too few copies" in start.text or len(holders_of_constants(hall, 2)) >= 4, start
     hall.record_when_ready("--trains", 1).wait()
-    assert len(holders_of_constants(hall, 2)) >= 3
+    assert len(holders_of_constants(hall, 2)) >= 4
 
 
 def test_a_drain_that_leaves_too_few_nodes_for_the_aim_is_refused(rig):
@@ -157,6 +157,7 @@ def test_constants_for_one_machine_are_raised_to_a_floor_of_two_nodes(rig):
     hall.cli("reload").ok()
     hall.record_when_ready("--trains", 1).wait()
     assert len(holders_of_constants(hall, 1)) >= 3
+    wait_for("a spare copy", lambda: len(holders_of_constants(hall, 1)) == 4)
 
 
 def test_constants_that_lie_in_one_rack_spread_before_a_run_must_survive_it(rig):
@@ -204,3 +205,27 @@ def test_constants_keep_their_copies_for_two_machines_when_a_run_for_a_rack_uses
     hall.cli("reload").ok()
     recorded(hall, 5)
     assert not happens(lambda: len(holders_of_constants(hall, 1)) < 3, 20)
+
+
+def test_a_run_that_begins_after_one_loss_survives_the_next(rig):
+    hall = rig.start(light(rig, storage=5, extra_toml="[recovery]\nrepair_after_s = 600\n"))
+    expect.at_rest(hall)
+    first, second, *_ = holders_of_constants(hall, 1)
+    destroy(hall, first)
+    run = recorded(hall, 5)
+    destroy(hall, second)
+    hall.cli("fetch", run.run, rig.folder / "fetched").ok()
+
+
+def test_no_run_starts_while_all_nodes_with_a_modules_constants_are_away(rig):
+    hall = rig.start(light(rig, storage=7, extra_toml="[recovery]\nrepair_after_s = 600\n"))
+    recorded(hall, 1)
+    holders = holders_of_constants(hall, 1)
+    faults.kill(hall, *holders)
+
+    def refusal():
+        start = hall.cli("run", "start", "--trains", 1)
+        assert start.code == 3, start
+        return start.err
+
+    wait_for("the reason", lambda: "only on storage nodes that do not answer" in refusal())

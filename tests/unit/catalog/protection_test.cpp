@@ -132,6 +132,34 @@ TEST(Protection, EveryLayoutMeetsTheBestThatItsNodesCanAndNoLessThanIsSaidOfIt) 
   }
 }
 
+TEST(Protection, SpareConstantsMeetTheFloorAfterTheLossThatIsAimedFor) {
+  const std::vector<std::pair<Tolerance, Tolerance>> aims_and_floors{{{1, node}, {1, node}},
+                                                                     {{2, node}, {2, node}},
+                                                                     {{1, machine}, {1, node}},
+                                                                     {{1, machine}, {1, machine}},
+                                                                     {{1, rack}, {1, machine}}};
+  for (const auto& [aim, floor] : aims_and_floors) {
+    RunSettings run{.shape = {.modules = 5}, .storage = 8};
+    run.protection = roster_on({0, 0, 0, 2, 2, 2, 4, 5}, aim).protection;
+    run.protection.floor = floor;
+    const Protection& protection = run.protection;
+    for (StorageSet nodes{1}; nodes.low < 1U << 8U; ++nodes.low) {
+      const StorageSet holders = constants_holders(with_spare_constants(run), nodes, 4);
+      ASSERT_TRUE((constants_holders(run, nodes, 4) - holders).empty());
+      ASSERT_LE(holders.size(), (aim.any + 1U) * (floor.any + 1U));
+      if (tolerance_on(run, nodes) != aim) continue;
+      for (StorageSet lost{1}; lost.low < 1U << 8U; ++lost.low) {
+        const bool is_whole = protection.domains(aim.of, nodes - lost).size() + aim.any ==
+                              protection.domains(aim.of, nodes).size();
+        if (protection.domains(aim.of, lost).size() != aim.any || !is_whole) continue;
+        ASSERT_EQ(protection.can_meet(floor, holders - lost),
+                  protection.can_meet(floor, nodes - lost))
+            << aim.text() << " on " << nodes.low << " less " << lost.low;
+      }
+    }
+  }
+}
+
 TEST(Protection, LayoutsAndConstantsMeetAimsOfSeveralKindsAtOnce) {
   const std::vector<Tolerance> aims{{3, node}, {1, machine}, {2, machine}, {1, rack}, {2, rack}};
   for (const unsigned modules : {1, 5, 16}) {

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "catalog/damage.h"
+#include "catalog/dark_runs.h"
 #include "catalog/layout.h"
 #include "catalog/limping.h"
 #include "catalog/margin.h"
@@ -67,6 +68,24 @@ StorageSet keepers_of(const Placement& placement) {
 
 bool can_spare(const Protection& laid_out_for, StorageSet nodes, StorageSet gone) {
   return Margin::of_layouts(laid_out_for, laid_out_for, nodes, gone).meets({});
+}
+
+// A dark run's start has asked for their room. Of older constants, only those in use gain them.
+bool gets_spare_constants(const Catalog& catalog, const Run& dark) {
+  const Placement& placement = *dark.placement(RangeKey::kConstants);
+  return placement.version == 0 || has_spare_constants(rule_of(dark, placement).protection) ||
+         dark_in_use(catalog, dark.settings.shape) == &dark;
+}
+
+std::uint64_t bytes_of_constants_on(unsigned node, const Run& dark, const Placement& placement) {
+  const RunSettings rule = rule_of(dark, placement);
+  std::uint64_t bytes = 0;
+  for (unsigned module = 0; module < dark.constants.size(); ++module) {
+    if (constants_holders(rule, placement.nodes, module).contains(node)) {
+      bytes += dark.constants[module].digest.size;
+    }
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -241,6 +260,7 @@ std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const Ru
       *nodes = *nodes - shunned;
     }
   }
+  if (std::optional<Place> place = give_up_spares(range, run, placement, storages)) return place;
   if (std::optional<Place> place = relieve_choked(range, run, placement, storages)) return place;
   if (std::optional<Place> place = relieve_full(range, run, placement, storages)) return place;
   const StorageSet nodes = choose(range, rule, placement, storages);
@@ -295,11 +315,38 @@ Offers Placer::offers_of(const Run& run, StorageSet nodes, const Storages& stora
 Place Placer::place_on(RangeKey range, const Run& run, StorageSet nodes,
                        const Storages& storages) const {
   Place place{range, run.placement(range.index)->version + 1, nodes};
-  place.protection = keeper_.catalog().rule_for(range).protection;
+  const Catalog& catalog = keeper_.catalog();
+  const RunSettings rule = catalog.rule_for(range);
+  const bool has_spares = range.is_constants() && gets_spare_constants(catalog, run);
+  place.protection = has_spares ? with_spare_constants(rule).protection : rule.protection;
   if (range.is_constants() || run.placement(range.index)->is_freed()) return place;
   Offers offers = offers_of(run, nodes, storages);
   place.takers = offers.takers();
   place.homes = choose_homes(run, range.index, offers);
+  return place;
+}
+
+// Spare constants that do not fit must hold up neither a dark run, nor a repair, nor a drain.
+std::optional<Place> Placer::give_up_spares(RangeKey range, const Run& run,
+                                            const Placement& placement, const Storages& storages) {
+  if (!range.is_constants() || placement.settled() ||
+      !has_spare_constants(rule_of(run, placement).protection)) {
+    return std::nullopt;
+  }
+  const auto lacks_room = [&](unsigned node) {
+    // New constants have room of their own, which the reports leave out.
+    if (!(placement.sealed ? storages.working : storages.blocked).contains(node)) return false;
+    return storages.full.contains(node) ||
+           view_.peer(storage_node(node)).report.storage.room_bytes <
+               bytes_of_constants_on(node, run, placement);
+  };
+  const Instant since = placed_at_.try_emplace(range, host_.now()).first->second;
+  if (host_.now() - since < kTryFor ||
+      std::ranges::none_of((placement.nodes - placement.holding).members(), lacks_room)) {
+    return std::nullopt;
+  }
+  Place place{range, placement.version + 1, placement.nodes};
+  place.protection = keeper_.catalog().rule_for(range).protection;
   return place;
 }
 

@@ -81,6 +81,9 @@ class Placer {
   [[nodiscard]] Offers offers_of(const Run& run, StorageSet nodes, const Storages& storages) const;
   [[nodiscard]] Place place_on(RangeKey range, const Run& run, StorageSet nodes,
                                const Storages& storages) const;
+  [[nodiscard]] std::optional<Place> give_up_spares(RangeKey range, const Run& run,
+                                                    const Placement& placement,
+                                                    const Storages& storages);
   [[nodiscard]] std::optional<Place> relieve_choked(RangeKey range, const Run& run,
                                                     const Placement& placement,
                                                     const Storages& storages) const;

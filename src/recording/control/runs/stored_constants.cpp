@@ -8,6 +8,7 @@
 
 #include "catalog/damage.h"
 #include "catalog/layout.h"
+#include "catalog/margin.h"
 
 namespace trainline {
 namespace {
@@ -44,6 +45,12 @@ Finding reported_of(const Run& dark, const HallView& view, unsigned module) {
     }
   }
   return finding;
+}
+
+bool are_out_of_reach(const Catalog& catalog, const Run& dark, const HallView& view) {
+  StorageSet absent = StorageSet::first(StorageSet::kCapacity);
+  for (const NodeId node : view.up(Role::storage)) absent.erase(node.index);
+  return !margin_of_constants(catalog, dark, absent).meets({});
 }
 
 std::string remedy_for(const Catalog& catalog, const RunSettings& settings) {
@@ -83,7 +90,11 @@ std::optional<Objection> loss_of_constants(const Catalog& catalog, const HallVie
                      fmt::format("storage no longer has dark run {}'s constants for module {}; {}",
                                  raw(dark->id), module, remedy_for(catalog, settings))};
   }
-  return std::nullopt;
+  if (settings.dark || !are_out_of_reach(catalog, *dark, view)) return std::nullopt;
+  return Objection{Objection::Kind::passing,
+                   fmt::format("some of dark run {}'s constants are only on storage nodes that do "
+                               "not answer; start those, or {}",
+                               raw(dark->id), remedy_for(catalog, settings))};
 }
 
 }  // namespace trainline

@@ -1,0 +1,51 @@
+// Constants have copies to spare for the trains that are saved after a loss.
+
+#include "catalog/layout.h"
+#include "sim/drains.h"
+#include "sim/full_disks.h"
+#include "sim/script.h"
+
+namespace trainline::sim {
+namespace {
+
+class SpareConstants : public Script {
+ protected:
+  Hall& open_with_constants() {
+    Plan plan = small_hall();
+    plan.config.hall.storage = 4;
+    plan.config.detector.shape = {.modules = 4, .frames = 2, .rows = 2, .cols = 8};
+    Hall& hall = open(plan);
+    dark = &start({.trains = 4, .dark = true});
+    rest();
+    return hall;
+  }
+  long copies(const Hall& hall, unsigned module) const {
+    return std::ranges::count_if(
+        hall.disks, [&](const Disk& it) { return it.intact(constants_key(dark->id, module)); });
+  }
+
+  const trainline::Run* dark = nullptr;
+};
+
+TEST_P(SpareConstants, AreLaidOutWithTheFirstPlacement) {
+  Hall& hall = open_with_constants();
+  EXPECT_EQ(dark->placement(RangeKey::kConstants)->version, 1U);
+  for (unsigned module = 0; module < 4; ++module) EXPECT_EQ(copies(hall, module), 3);
+}
+
+TEST_P(SpareConstants, ThatDoNotFitHoldUpNoDrain) {
+  Hall& hall = open_with_constants();
+  for (Disk& disk : hall.disks) disk.capacity = disk.used_bytes() + 100 * reserve_of(hall.config);
+  hall.disks[3].capacity = hall.disks[3].used_bytes() + reserve_of(hall.config);
+  hall.wait(2s);
+  order_drain(hall, 0);
+  const Placement& placement = *dark->placement(RangeKey::kConstants);
+  until([&] { return !has_spare_constants(placement.protection.value()); });
+  await_drained(hall, 0);
+  for (unsigned module = 0; module < 4; ++module) EXPECT_GE(copies(hall, module), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SpareConstants, kScriptSeeds);
+
+}  // namespace
+}  // namespace trainline::sim
