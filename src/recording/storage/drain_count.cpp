@@ -7,6 +7,15 @@
 #include "storage/retention.h"
 
 namespace trainline {
+namespace {
+
+// Until its range has settled, a train may have pieces where its verdict put them.
+bool may_still_lie_on(unsigned node, const Run& run, const Verdict& verdict) {
+  const Placement* placement = run.placement(run.range_of(verdict.train).index);
+  return verdict.layout.nodes().contains(node) && (placement == nullptr || !placement->settled());
+}
+
+}  // namespace
 
 bool is_never_placed(const Catalog& catalog, RangeKey range) {
   const Run* run = catalog.find(range.run);
@@ -27,9 +36,12 @@ std::size_t ranges_held(const Catalog& catalog, unsigned node) {
 
 bool may_have_last_copies(const Catalog& catalog, unsigned node) {
   return std::ranges::any_of(catalog.runs() | std::views::values, [node](const Run& run) {
-    return std::ranges::any_of(run.placements | std::views::values, [node](const Placement& it) {
+    const auto needs_it = [node](const Placement& it) {
       return it.depends_on(node) || !it.loss().is_nothing();
-    });
+    };
+    const auto lies_there = [&](const Verdict& it) { return may_still_lie_on(node, run, it); };
+    return std::ranges::any_of(run.placements | std::views::values, needs_it) ||
+           std::ranges::any_of(run.verdicts | std::views::values, lies_there);
   });
 }
 
@@ -41,11 +53,7 @@ std::size_t ranges_relying_on(const Catalog& catalog, unsigned node) {
       if (is_moving || placement.holding.contains(node)) ranges.insert({id, index});
     }
     for (const auto& [train, verdict] : run.verdicts) {
-      const Placement* placement = catalog.placement(run.range_of(train));
-      if (verdict.layout.nodes().contains(node) &&
-          (placement == nullptr || !placement->settled())) {
-        ranges.insert(run.range_of(train));
-      }
+      if (may_still_lie_on(node, run, verdict)) ranges.insert(run.range_of(train));
     }
   }
   return ranges.size();
