@@ -14,4 +14,4 @@
 
 **Cost.** If two servers' copies of a file have the same inode, a spare stays, and `status` says why.
 
-**Left open.** A server that has the folder locally, beside a client that has mounted it, is not recognised. Nor is a mount that makes up its inodes, or a hardware RAID's volume.
+**Left open.** A server beside its client was [mended later](server-and-its-client.md). Nothing recognises a mount that makes up its inodes, or a hardware RAID's volume.

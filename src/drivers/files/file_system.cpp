@@ -16,6 +16,7 @@
 #include <tuple>
 
 #include "files/disk_file.h"
+#include "storage/file_identity.h"
 
 namespace trainline {
 namespace {
@@ -69,16 +70,22 @@ std::uint64_t file_system_of(const fs::path& path, const char* mounts) {
   return is_seen ? status.st_rdev : made_up_for(mount.source);
 }
 
-std::optional<std::uint64_t> identity_in_the_hall(const fs::path& file, FileKey key) {
-  struct statfs system {};
+std::vector<std::uint64_t> identities_in_the_hall(const fs::path& file, FileKey key) {
+  using enum IdentityKind;
+  const std::optional<std::uint64_t> on_this_machine = identity_of(file);
   struct stat status {};
+  if (!on_this_machine || ::stat(file.c_str(), &status) != 0) return {};
+  struct statfs system {};
   const bool is_shared =
       ::statfs(file.c_str(), &system) == 0 &&
-      std::ranges::count(kOfSeveralMachines, static_cast<std::uint32_t>(system.f_type)) != 0 &&
-      ::stat(file.c_str(), &status) == 0;
-  if (!is_shared) return identity_of(file);
-  return boost::hash_value(
+      std::ranges::count(kOfSeveralMachines, static_cast<std::uint32_t>(system.f_type)) != 0;
+  const std::uint64_t by_inode = boost::hash_value(
       std::tuple(status.st_ino, key.range.run, key.range.index, key.part.kind, key.part.index));
+  // Not every protocol carries nanoseconds.
+  const std::uint64_t with_time =
+      boost::hash_value(std::tuple(status.st_mtim.tv_nsec / 1000, status.st_mtim.tv_sec, by_inode));
+  return {file_identity(is_shared ? by_inode : *on_this_machine, plain),
+          file_identity(with_time, is_shared ? over_the_network : on_own_disk)};
 }
 
 }  // namespace trainline

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <optional>
+#include <vector>
 
 #include "catalog/keys.h"
 
@@ -14,8 +14,8 @@ namespace trainline {
 std::uint64_t file_system_of(const std::filesystem::path& path,
                              const char* mounts = "/proc/self/mounts");
 
-// As identity_of, but also equal on all machines that mount the file's network file system. Files
-// of two such file systems can then have the same one, if they have the same key and inode.
-std::optional<std::uint64_t> identity_in_the_hall(const std::filesystem::path& file, FileKey key);
+// Those by which any node that has the file too can tell (storage/file_identity.h). Files of two
+// network file systems can match, if they have the same key and inode. None if there is no file.
+std::vector<std::uint64_t> identities_in_the_hall(const std::filesystem::path& file, FileKey key);
 
 }  // namespace trainline

@@ -7,7 +7,7 @@
 #include <set>
 #include <utility>
 
-#include "storage/calibration.h"
+#include "storage/file_identity.h"
 
 namespace trainline {
 namespace {
@@ -336,36 +336,55 @@ void RangeRepair::note_leftovers(bool has_any) {
 
 void RangeRepair::get_constants(const PieceInfo& wanted) {
   ++gathering_;
-  const auto self = shared_from_this();
-  const auto go_on = [self] {
-    --self->gathering_;
-    self->resume();
-  };
-  const auto on_computed = [self, wanted, go_on](const std::optional<Calibration>& made) {
-    const RunId dark = self->range_.run;
-    const unsigned module = wanted.key.part.index;
-    if (made) {
-      self->keep(made->piece);
-      self->result_.to_propose.emplace_back(RecordConstants{dark, module, made->record});
-    } else if (is_beyond_calibrating(self->context_.catalog, dark, module)) {
-      return self->look_for(wanted, go_on);
-    } else {
-      self->result_.obstacle = why_out_of_reach(wanted.key);
-    }
-    go_on();
-  };
-  const auto compute = [self, on_computed, module = wanted.key.part.index] {
-    const Context& context = self->context_;
-    calibrate(context.host, context.config, context.catalog, context.reader, self->range_.run,
-              module, on_computed);
+  const auto compute = [self = shared_from_this(), wanted] {
+    self->to_calibrate_.push_back(wanted);
+    self->calibrate_some();
   };
   if (wanted.digest.size == 0) return compute();
   context_.reader.copy(wanted.key, wanted.digest, placement_.nodes,
-                       [self, compute, go_on](const std::optional<Piece>& copy) {
+                       [self = shared_from_this(), compute](const std::optional<Piece>& copy) {
                          if (!copy) return compute();
                          self->keep(*copy);
-                         go_on();
+                         --self->gathering_;
+                         self->resume();
                        });
+}
+
+// Each module's dark trains are held until its constants are made.
+void RangeRepair::calibrate_some() {
+  const std::uint64_t module_bytes =
+      run() == nullptr ? 0 : run()->stored_bytes / run()->settings.shape.modules;
+  const auto has_room = [&] {
+    return calibrating_ == 0 ||
+           (calibrating_ + 1) * module_bytes <= context_.config.hall.storage_memory_bytes;
+  };
+  while (!to_calibrate_.empty() && has_room()) {
+    const PieceInfo wanted = to_calibrate_.front();
+    to_calibrate_.pop_front();
+    ++calibrating_;
+    calibrate(context_.host, context_.config, context_.catalog, context_.reader, range_.run,
+              wanted.key.part.index,
+              std::bind_front(&RangeRepair::on_calibrated, shared_from_this(), wanted));
+  }
+}
+
+void RangeRepair::on_calibrated(const PieceInfo& wanted, const std::optional<Calibration>& made) {
+  --calibrating_;
+  calibrate_some();
+  const auto go_on = [self = shared_from_this()] {
+    --self->gathering_;
+    self->resume();
+  };
+  const unsigned module = wanted.key.part.index;
+  if (made) {
+    keep(made->piece);
+    result_.to_propose.emplace_back(RecordConstants{range_.run, module, made->record});
+  } else if (is_beyond_calibrating(context_.catalog, range_.run, module)) {
+    return look_for(wanted, go_on);
+  } else {
+    result_.obstacle = why_out_of_reach(wanted.key);
+  }
+  go_on();
 }
 
 void RangeRepair::resume() {
@@ -579,7 +598,7 @@ void RangeRepair::verify_for_askers() {
 
 bool RangeRepair::shares_a_file_with(const KeepRequest& request) const {
   return std::ranges::any_of(listing_.identities, [&](const auto& file) {
-    return share_.contains(file.first) && request.files.contains(file.second);
+    return share_.contains(file.first) && request.files.contains(counterpart_of(file.second));
   });
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/survey/range_reader.h"
+#include "storage/calibration.h"
 #include "storage/freeing_proofs.h"
 #include "storage/handover.h"
 #include "storage/piece_store.h"
@@ -109,6 +110,8 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   void note_leftovers(bool has_any);
   [[nodiscard]] bool is_leaving() const;
   void get_constants(const PieceInfo& wanted);
+  void calibrate_some();
+  void on_calibrated(const PieceInfo& wanted, const std::optional<Calibration>& made);
   void survey_returned_nodes();
   [[nodiscard]] bool is_placed_anew() const;
   void gather(const Errand& errand);
@@ -161,6 +164,8 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   std::vector<std::uint32_t> hopeless_rows_;
   StorageSet answered_;
   std::optional<ModuleSet> lacking_constants_;
+  std::deque<PieceInfo> to_calibrate_;  // These count as being gathered.
+  std::size_t calibrating_ = 0;
   std::size_t gathering_ = 0;
   std::size_t storing_ = 0;
   std::uint64_t bytes_in_hand_ = 0;  // Being gathered or stored.

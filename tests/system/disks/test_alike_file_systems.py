@@ -41,7 +41,8 @@ def test_no_disk_is_claimed_if_the_disks_are_subvolumes_of_one_btrfs(rig):
     wait_for("only a node to be claimed", lambda: survives(hall) == ONLY_A_NODE, 30)
 
 
-def test_no_node_gives_up_a_file_that_another_has_through_its_own_mount_of_one_server(rig):
+@pytest.mark.parametrize("server", [None, "one", "two"])
+def test_no_node_gives_up_a_file_that_another_has_through_its_own_mount_of_one_server(rig, server):
     hall = rig.start(light(rig, storage=3, trains_per_file=64))
     run = recorded(hall)
     hall.cli("down").ok()
@@ -52,6 +53,9 @@ def test_no_node_gives_up_a_file_that_another_has_through_its_own_mount_of_one_s
     only_copy = file.rename(served / name)
     # As on two machines, the two mounts have different device numbers.
     for mount, link in ("one", file), ("two", hall.folders[other] / "runs/r0002" / name):
+        if mount == server:
+            link.symlink_to(only_copy)
+            continue
         rig.stack.enter_context(mounted(rig.folder / mount, "bindfs", served))
         link.symlink_to(rig.folder / mount / name)
     hall.start()

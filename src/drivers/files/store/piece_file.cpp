@@ -103,8 +103,9 @@ void PieceFile::list(bool audit, ShelfListing& listing, bool may_have_twins) {
   seek_twins_ = seek_twins_ || may_have_twins || !broken_.empty();
   if (open_for(audit || has_unread_ ? Need::audit : Need::records, lock)) {
     listing.files[key_] = state();
-    if (const auto identity = identity_in_the_hall(path(), key_))
-      listing.identities.emplace(key_, *identity);
+    for (const std::uint64_t identity : identities_in_the_hall(path(), key_)) {
+      listing.identities.emplace(key_, identity);
+    }
     for (const auto& [key, record] : log_.records) listing.pieces.push_back(record.info);
   }
   listing.problems.insert(listing.problems.end(), problems_.begin(), problems_.end());
