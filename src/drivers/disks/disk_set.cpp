@@ -267,6 +267,7 @@ void DiskSet::put_out(Disk& disk, std::string_view state, const std::string& cau
   disk.cause = cause;
   if (!disk.in_use()) return;
   disk.volume->is_out = true;
+  if (state == "hung") disk.stranded = std::make_shared<StrandedFiles>(disk.folder);
   disk.rest = now() - disk.out_since > 2 * kLongestRest
                   ? kShortestRest
                   : std::clamp(2 * disk.rest, kShortestRest, kLongestRest);
@@ -282,6 +283,7 @@ void DiskSet::tend_probe(Disk& disk, Instant now) {
     try {
       disk.quick_probes += disk.probe.get() < kQuickProbe ? 1 : 0;
       disk.has_passed = disk.probe_began > disk.out_since;
+      if (!disk.in_use() && disk.state == "hung") disk.stranded = stranded;
       for (Disk& other : disks_) {
         if (!disk.in_use() || !other.in_use() || !other.probe.valid()) continue;
         if (++other.outrun_by[index_of(disk)] >= kOutrunsToHang) put_out(other, "hung", "hangs");

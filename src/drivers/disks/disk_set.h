@@ -126,7 +126,7 @@ class DiskSet {
     std::future<Duration> probe;
     Instant probe_began{};
     bool has_passed = false;                  // A probe, since it went out.
-    std::shared_ptr<StrandedFiles> stranded;  // If the last probe found it read-only.
+    std::shared_ptr<StrandedFiles> stranded;  // If it hangs, or is read-only.
     std::uint64_t quick_probes = 0;
     std::vector<unsigned> outrun_by;  // How many probes each disk has passed during its own.
     std::shared_ptr<HomeBackup> backup;

@@ -11,9 +11,9 @@
 
 namespace trainline {
 
-// Reads a node's files on a disk that has turned read-only. Thread-safe. Unlike a Shelf, it neither
-// renames nor syncs. Such a disk is often failing, so a call that fails or takes long gives
-// nothing, and no other is made until that one has ended.
+// Reads a node's files on a disk that is read-only, or whose writes hang. Thread-safe. Unlike a
+// Shelf, it neither renames nor syncs. Such a disk is often failing, so a call that fails or takes
+// long gives nothing, and no other is made until that one has ended.
 class StrandedFiles : public std::enable_shared_from_this<StrandedFiles> {
  public:
   explicit StrandedFiles(std::filesystem::path node_dir) : node_dir_(std::move(node_dir)) {}

@@ -6,6 +6,7 @@ import expect
 import pytest
 from storage.test_survival import light, recorded, restart
 
+from disks.test_several_disks import ext4_at
 from disks.test_whose_disks import await_state, mount
 from trainline_check.rig import injected
 from trainline_check.rig.waiting import wait_for
@@ -40,3 +41,14 @@ def test_the_only_copies_on_a_read_only_disk_are_brought_to_a_sound_one(rig, lis
     wait_for("the run to be whole", lambda: hall.cli("verify", run.run).code == 0)
     mount(rig, "a")  # An empty one hides it.
     expect.reads_back(hall, run)
+
+
+def test_the_only_copies_on_a_disk_whose_writes_hang_are_still_read(rig):
+    disk = ext4_at(rig, "a", among="b")
+    hall = rig.start(light(rig, storage=1, control=1, hall_keys=keys("a")), dark=False)
+    run = recorded(hall)
+    restart(rig, hall, hall_keys=keys("ab"))
+    await_state(hall, "b", "ok")
+    with disk.frozen():
+        await_state(hall, "a", "hung")
+        wait_for("a fetch", lambda: hall.cli("fetch", run.run, rig.folder / "out").code == 0, 20)
