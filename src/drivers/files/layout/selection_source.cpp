@@ -10,10 +10,6 @@ namespace trainline {
 
 using hdf5::write_array;
 
-std::string selection_source_name(std::string_view detector, unsigned module) {
-  return fmt::format("{}/KEEP/{}CH0:output", detector, module);
-}
-
 void name_frame_reasons(hid_t group) {
   hdf5::set_attribute(hdf5::Handle(H5Dopen2(group, "reason", H5P_DEFAULT)), "names",
                       fmt::format("{}", fmt::join(kFrameReasons, ",")).c_str());

@@ -5,13 +5,13 @@
 #include <string>
 #include <vector>
 
+#include "base/selection_name.h"
 #include "files/layout/exdf_index.h"
 #include "files/store/records.h"
 #include "processing/spots/frame_notes.h"
 
 namespace trainline {
 
-std::string selection_source_name(std::string_view detector, unsigned module);
 // Gives the dataset `reason` in this group the names of its values.
 void name_frame_reasons(hid_t group);
 
