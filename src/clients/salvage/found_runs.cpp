@@ -22,6 +22,20 @@ namespace {
 
 namespace fs = std::filesystem;
 
+bool has_a_halls_name(const fs::path& path) {
+  const std::string name = path.filename();
+  return name == "runs" || name.starts_with("catalog-") || parse_node_name(name) ||
+         parse_run_folder_name(name);
+}
+
+// A link may stand for any folder of a node, or for one that holds those, such as a disk's.
+bool is_a_halls_link(const fs::path& link) {
+  std::error_code leads_nowhere;
+  return has_a_halls_name(link) ||
+         std::ranges::any_of(fs::directory_iterator(link, leads_nowhere), has_a_halls_name,
+                             &fs::directory_entry::path);
+}
+
 }  // namespace
 
 FoundRuns::FoundRuns(std::span<const fs::path> folders) {
@@ -54,6 +68,7 @@ void FoundRuns::search(const fs::path& folder) try {
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     const std::string name = entry.path().filename();
     std::error_code unreadable;
+    if (entry.is_symlink(unreadable) && !is_a_halls_link(entry.path())) continue;
     if (entry.is_directory(unreadable)) {
       search(entry.path());
     } else if (unreadable) {

@@ -23,6 +23,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// For files that were written with no catalog, so that whoever has one writes them anew.
+constexpr std::uint32_t kUnknownLabels = UINT32_MAX;
+
 Placement sealed_placement(const RunSettings& settings) {
   Placement placement{.version = 1};
   placement.nodes = placement.holding = StorageSet::first(settings.storage);
@@ -134,6 +137,7 @@ class RunSalvage {
   void describe_from_files() {
     const DescribedRun described = run_from_files(found_, pieces_);
     run_ = without_trains(described.run);
+    if (!has_files_with_known_labels()) run_.settings.labels.edits = kUnknownLabels;
     report_.fetched.notes.push_back(fmt::format(
         "No copy of the catalog has run {}, so its files lack its labels, geometry and results.",
         run_number(run_.id)));
@@ -163,6 +167,14 @@ class RunSalvage {
       if (it.label) dark_->uid = it.label->run;
       return;
     }
+  }
+
+  [[nodiscard]] bool has_files_with_known_labels() const {
+    const Manifest there = read_manifest(report_.folder, found_.id).value_or(Manifest{});
+    return std::ranges::any_of(there.batches | std::views::values, [](const Manifest::Batch& it) {
+      return it.files && it.kind != Manifest::Batch::Kind::constants &&
+             it.label_edits != kUnknownLabels;
+    });
   }
 
   std::vector<PieceInfo> open_constants(const FoundRun& dark) {
@@ -228,8 +240,10 @@ class RunSalvage {
     const auto is_same = [this](const Manifest::Batch& batch) {
       using Kind = Manifest::Batch::Kind;
       if (!batch.files || batch.kind == Kind::constants) return true;
-      if (batch.sequence >= Manifest::Batch::kFirstShort ||
-          batch.label_edits != run_.settings.labels.edits || batch.last > run_.last) {
+      const bool has_other_labels =
+          batch.label_edits != kUnknownLabels && batch.label_edits != run_.settings.labels.edits;
+      if (batch.sequence >= Manifest::Batch::kFirstShort || has_other_labels ||
+          batch.last > run_.last) {
         return false;
       }
       if (batch.kind != Kind::frames) return batch.last == run_.last;

@@ -264,3 +264,45 @@ def test_nodes_folders_are_found_at_any_depth_and_past_a_circle_of_links(rig):
     for node in ("storage-1", "storage-2"):
         (data / node).rename(deep / node)
     assert salvage(hall, data, rig.folder / "old-disk")[RUN]["complete"] == TRAINS
+
+
+def test_only_links_that_may_be_a_halls_are_followed(rig):
+    hall, data = unpack(rig)
+    _, other = unpack(rig, "0.2.0-jungfrau")
+    (data / "latest").symlink_to(rig.folder / "nowhere")
+    (data / "home").symlink_to(other.parent)
+    (disk := rig.folder / "disk").mkdir()
+    for node in ("storage-1", "storage-2"):
+        (data / node).rename(disk / node)
+    (data / "disk").symlink_to(disk)
+    assert salvage(hall, data)[RUN]["complete"] == TRAINS
+    assert not list((hall.folder / "out").glob("r????-*"))
+    (data / "storage-1").symlink_to(rig.folder / "unmounted")
+    salvage(hall, data, code=1)
+
+
+def test_a_salvage_with_a_catalog_renews_what_one_without_has_written(rig):
+    hall = rig.start()
+    run = hall.record("--trains", 20, "--sample", "salt")
+    run.wait()
+    fetched = run.fetch(rig.folder / "fetched")
+    hall.cli("down").ok()
+    shutil.copytree(data := hall.folder / "data", bare := rig.folder / "bare")
+    forget_catalog(bare)
+    salvage(hall, bare)
+    salvage(hall, data)
+    np.testing.assert_equal(datasets(hall.folder / "out/r0002"), datasets(fetched))
+
+
+def test_a_salvage_that_lacks_modules_is_no_proof_for_a_deletion(rig):
+    hall = rig.start(dark=False)
+    run = archives.record(hall)
+    hall.cli("export", run, folder := hall.folder / "out/r0001").ok()
+    hall.cli("down").ok()
+    shutil.rmtree(folder)
+    shutil.copytree(hall.folder / "data", backup := rig.folder / "backup")
+    for path in [*backup.glob("*/runs/r0001/parity*"), *backup.glob("*/runs/r0001/*AGIPD01*")]:
+        path.unlink()
+    assert salvage(hall, backup, code=1)[run]["partial"] == 8
+    hall.start()
+    assert hall.cli("run", "delete", run, "--yes").one()["archived"] is False

@@ -28,9 +28,17 @@ Lack find_lack_in(const Manifest& manifest, const Run& run) {
   }
   if (!manifest.complete) return "its manifest is not complete";
   const std::uint64_t saved = run.tally.complete + run.tally.partial;
-  if (manifest.saved_trains() >= saved) return std::nullopt;
-  return fmt::format("that folder has only {} of its {} saved trains", manifest.saved_trains(),
-                     saved);
+  if (manifest.saved_trains() < saved) {
+    return fmt::format("that folder has only {} of its {} saved trains", manifest.saved_trains(),
+                       saved);
+  }
+  // A salvage calls its folder complete if that has all that it could read.
+  std::uint64_t bytes = 0;
+  for (const Manifest::Batch* batch : manifest.all(Manifest::Batch::Kind::frames)) {
+    bytes += batch->stored_bytes;
+  }
+  if (bytes < run.stored_bytes) return "some of its trains lack modules in that folder";
+  return std::nullopt;
 }
 
 Lack find_lack(const Run& run, const Export& copy, Depth depth) try {
