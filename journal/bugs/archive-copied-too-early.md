@@ -10,4 +10,5 @@
 
 **Test.** `test_a_run_that_the_archives_copy_lacks_is_found_where_the_archive_was`.
 
-**Left open.** The hall does not look through the new path by itself, so `status` does not warn. It could not tell such a run from one that was moved to tape after it was freed.
+**Later.** `status` did not warn, since a run that the new path lacks may have gone to tape. But then the old path lacks it too. So each exporter now compares the two manifests of each moved run, once, and `status` names those with more trains in the old place.
+The same test shows it. A former path that is mounted only later is not looked at until the node restarts.

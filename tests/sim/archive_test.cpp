@@ -125,6 +125,28 @@ TEST_P(Archiving, SoDoesAPausedNodeWhoseClockIsBehind) {
   });
 }
 
+TEST_P(Archiving, AnOrderThatWaitedInPausedControlNodesRemovesNothing) {
+  Hall& hall = open_with_archive();
+  const trainline::Run& run = start(4);
+  rest();
+  until([&] { return complete_export(run) != nullptr; });
+  const Fault fault = on_all(hall, Role::control, pause);
+  const FreeRange order{
+      {run.id, 0}, complete_export(run)->id, run.placement(0)->ledger, world.wall()};
+  hall.checker.saved.archive.is_there = false;
+  hall.wait(20s);
+  fault.heal();
+  // What was sent during the pause is not committed, so it comes as soon as they go on.
+  for (unsigned turn = 0; freed(run) == 0; ++turn) {
+    ASSERT_LT(turn, 1000U);
+    hall.client().mirror().propose({order}, turn % 3);
+    hall.wait(20ms);
+  }
+  hall.wait(20s);
+  const unsigned keeper = run.placement(0)->homes[0].front().node;
+  EXPECT_TRUE(hall.disks[keeper].image().files.contains({{run.id, 0}, module_part(0)}));
+}
+
 TEST_P(Archiving, ADrainHandsOverWhatANodeStillHasOfAFreedRange) {
   Hall& hall = open_with_archive();
   const trainline::Run& run = start(4);

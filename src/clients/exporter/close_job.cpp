@@ -54,6 +54,8 @@ bool seal(const Destination& destination, const Manifest& manifest, ManifestWrit
       if (const auto change = find_change(folder, sum)) {
         throw std::runtime_error("what was written reads back wrong: " + *change);
       }
+      DiskFile(folder / sum.name, DiskFile::Mode::read_only).sync();  // It may have been copied in.
+      sync_folder((folder / sum.name).parent_path());
     }
   }
   clear_drafts(folder, manifest);

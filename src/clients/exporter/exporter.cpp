@@ -8,6 +8,7 @@
 #include "catalog/exports.h"
 #include "exporter/archive_watch.h"
 #include "exporter/job.h"
+#include "exporter/left_behind.h"
 #include "net/socket_host.h"
 #include "protocol/mirror/proposer.h"
 
@@ -193,6 +194,8 @@ class Exporter {
     for (const Task& task : tasks_) {
       if (!task.trouble.empty()) poll.troubles.try_emplace(task.order.id, task.trouble);
     }
+    left_behind_.advance(poll.archive);
+    poll.troubles.insert(left_behind_.troubles().begin(), left_behind_.troubles().end());
     for (unsigned index = 0; index < shop_.session.config().hall.control; ++index) {
       shop_.session.host().send(control_node(index), poll);
     }
@@ -203,6 +206,7 @@ class Exporter {
   unsigned node_;
   Workshop shop_;
   std::optional<ArchiveWatch> watch_;
+  LeftBehind left_behind_{shop_.session};
   ExportJobs orders_;
   Instant ordered_at_{};
   std::uint64_t fresh_from_ = 0;

@@ -5,6 +5,8 @@
 #include <future>
 
 #include "catalog/exports.h"
+#include "catalog/layout.h"
+#include "client/pending.h"
 #include "exporter/job.h"
 
 namespace trainline::exporter {
@@ -41,7 +43,7 @@ class InspectJob final : public Job {
     for (const Range& range : *ranges()) {
       const std::optional<ModuleSet>& missing = findings.at(commands.size());
       if (missing) {
-        require_its_frames(range);
+        if (!has_its_frames(range)) return std::nullopt;
         commands.emplace_back(note(range, Finding::missing, *missing));
       } else if (frees()) {
         const WallTime proved_at = *hall_time - (session().host().steady() - ended);
@@ -66,9 +68,21 @@ class InspectJob final : public Job {
   [[nodiscard]] bool frees() const { return order().kind == ExportJob::Kind::free; }
 
   // A run may leave the archive once it is freed. If it cannot be written again, it is left alone.
-  void require_its_frames(const Range& range) const {
+  // False until the nodes have listed their leftovers, since the catalog knows only who has any.
+  bool has_its_frames(const Range& range) {
     const Placement* placement = run().placement(range.files.range().index);
-    if (!frees() || placement == nullptr || is_whole_on_storage(run(), *placement)) return;
+    if (!frees() || placement == nullptr || !placement->is_freed()) return true;
+    if (is_whole_on_storage(run(), *placement)) {
+      const LedgerBlock& saved = range.files.saved();
+      auto& survey = surveys_[range.files.range()];
+      if (survey.idle())
+        session().reader().survey(range.files.range(), false, survey.expect(), saved);
+      if (!survey.ready()) return false;
+      const auto is_there = [&](const Verdict& verdict) {
+        return can_rebuild(verdict.present(), survey.peek()->copies_of(verdict));
+      };
+      if (std::ranges::all_of(saved, is_there)) return true;
+    }
     throw std::runtime_error(
         "some storage nodes still have frames that were freed, and keep them until the run is back "
         "in that folder or is deleted");
@@ -158,7 +172,10 @@ class InspectJob final : public Job {
       destination.require_open();
       ManifestWriter writer(folder, destination.heading().run);
       for (const Manifest::Batch& batch : to_list) writer.note(batch);
-      writer.sync();
+    }
+    if (manifest || !to_list.empty()) {
+      DiskFile(folder / manifest_name(destination.heading().run), DiskFile::Mode::read_only).sync();
+      sync_folder(folder);
       sync_folder(folder.parent_path());
     }
     destination.require_open();
@@ -174,8 +191,10 @@ class InspectJob final : public Job {
           fs::is_symlink(path)) {
         flaw = path.string() + " is only a link";
       }
-      return std::pair(flaw,
-                       flaw ? FileSum{} : sum_file(destination.folder(), files.name_of(module)));
+      if (flaw) return std::pair(flaw, FileSum{});
+      // Somebody else may have copied it there.
+      DiskFile(destination.folder() / files.name_of(module), DiskFile::Mode::read_only).sync();
+      return std::pair(flaw, sum_file(destination.folder(), files.name_of(module)));
     };
     // All at once, since each takes a dozen round trips to a network file system.
     std::map<unsigned, std::future<std::pair<std::optional<std::string>, FileSum>>> looks;
@@ -207,6 +226,7 @@ class InspectJob final : public Job {
   std::map<std::string, DiskWork<std::optional<FileStamp>>> reads_;  // By name.
   SoundFiles sound_;
   DiskWork<Inspection> found_;
+  std::map<RangeKey, Pending<std::shared_ptr<Survey>>> surveys_;
 };
 
 }  // namespace

@@ -380,7 +380,7 @@ void Storage::doubt_disks() {
 
 void Storage::review_everything() {
   ownership_.on_replaced();
-  must_check_everything_ = true;
+  doubt_disks();  // Another catalog may expect other pieces here.
 }
 
 FolderState Storage::folder_state() const {

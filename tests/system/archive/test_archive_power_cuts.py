@@ -1,5 +1,6 @@
 """The power fails at some of the operations by which a run's folder is written, and at the end."""
 
+import shutil
 import subprocess
 
 import archives
@@ -77,3 +78,27 @@ def test_a_run_is_freed_only_once_its_archived_copy_lasts(rig, number):
     cut_all_power(hall, disk)
     hall.cli("verify", folder).ok()
     assert frames_in(folder) == frames
+
+
+def test_files_that_were_copied_into_an_exports_folder_are_synced(rig):
+    faults = FileFaults(rig.folder)
+    spec = archives.spec_of(rig, modules=1)
+    wrappers = dict.fromkeys(spec.nodes("storage"), faults.wrapper)
+    hall = rig.start(spec, dark=False, wrappers=wrappers)
+    record(hall, 2)
+    hall.cli("export", 1, original := rig.folder / "original").ok()
+    shutil.copytree(original, folder := rig.folder / "out")
+    (file,) = folder.glob(archives.FRAMES)
+    with faults.at("fail", 0, file):  # It only counts.
+        hall.cli("export", 1, folder).ok()
+    assert faults.operations() > 0
+
+
+def test_a_file_in_the_archive_is_synced_before_the_hall_frees_its_own(rig):
+    faults = FileFaults(rig.folder)
+    hall, archive = archives.start(rig, wrapper=faults.wrapper, modules=1)
+    archives.await_archived(hall, record(hall, 2))
+    (file,) = (archive / "r0001").glob(archives.FRAMES)
+    with faults.at("fail", 0, file):
+        archives.free(hall, 1)
+    assert faults.operations() > 0

@@ -5,6 +5,7 @@ import shutil
 import time
 
 import archives
+import expect
 from archives import FRAMES, damage_last_train, fetched, frames_in
 
 from archive.test_only_copy import with_freed_run
@@ -115,5 +116,7 @@ def test_a_run_that_the_archives_copy_lacks_is_found_where_the_archive_was(rig):
     assert fetched(hall, 1, rig.folder / "out") == frames
     reply = hall.cli("verify", 1)
     assert reply.code == 1 and f"keep {folder}" in reply.out
+    expect.warning(hall, "run 1", f"it lacks trains that are in {folder}")
     hall.cli("export", 1, new / folder.name).ok()
     assert frames_in(new / folder.name) == frames
+    wait_for("the warning to go", lambda: "it lacks trains" not in hall.cli("status").out)

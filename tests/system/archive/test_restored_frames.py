@@ -118,3 +118,18 @@ def test_one_nodes_frames_of_a_run_that_has_left_the_archive_stay_and_change_not
     assert str(archive / "r0001") in hall.cli("fetch", 1, rig.folder / "out").err
     tape.rename(archive / "r0001")
     archives.await_freed(hall, 1)
+
+
+def test_too_few_frames_change_nothing_though_the_range_has_moved_to_just_their_nodes(rig):
+    hall, archive = archives.start(rig, storage=4, modules=4)
+    archives.record(hall, 4)
+    for node in ("storage-0", "storage-1"):
+        shutil.copytree(hall.folders[node] / "runs", rig.folder / "backup" / node)
+    archives.free(hall, 1)
+    for node in ("storage-2", "storage-3"):
+        hall.cli("drain", node, timeout_s=60).ok()
+    hall.kill_everything()
+    (archive / "r0001").rename(rig.folder / "tape")
+    restore_and_start(rig, hall)
+    expect.warning(hall, "run 1", "still have frames that were freed", timeout_s=30)
+    assert listed(hall, 1)["archived"] and not (archive / "r0001").exists()
