@@ -8,8 +8,8 @@
 #include <thread>
 
 #include "device_recorder/recorder.h"
-#include "net/permissions.h"
 #include "net/socket_host.h"
+#include "protocol/observers_group.h"
 #include "security/credentials.h"
 #include "stream/stream_worker.h"
 
@@ -31,7 +31,7 @@ StreamOptions checked(StreamOptions options, NodeId self, security::Rank rank) {
                        to_seconds(kLongestStreamLag)));
   }
   options.group = options.group ? "group " + *options.group : node_name(self);
-  if (rank < security::Rank::operator_) options.group->insert(0, net::kObserversGroup);
+  if (rank < security::Rank::operator_) options.group->insert(0, kObserversGroup);
   return options;
 }
 

@@ -1,5 +1,8 @@
 #include "net/permissions.h"
+
 #include <algorithm>
+
+#include "protocol/observers_group.h"
 
 namespace trainline::net {
 namespace {

@@ -5,9 +5,6 @@
 
 namespace trainline::net {
 
-// An observer may join only the streams' groups whose names begin so.
-inline constexpr std::string_view kObserversGroup = "observers' ";
-
 // The lowest rank that may send `message`. What is not listed for clients is for nodes alone.
 security::Rank rank_needed_for(const Message& message);
 

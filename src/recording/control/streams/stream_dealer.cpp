@@ -2,12 +2,17 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <ranges>
+#include <utility>
+
+#include "protocol/observers_group.h"
 
 namespace trainline {
 namespace {
 
-constexpr std::size_t kMostWorkers = 128;  // Builders serve 256 viewers of all kinds.
+constexpr std::size_t kMostWorkers = 128;      // Builders serve 256 viewers of all kinds.
+constexpr std::size_t kKeptForOperators = 32;  // They get these even if observers have the above.
 constexpr std::size_t kMostVerdicts = 20'000;
 constexpr Duration kLongestFetch = 30s;  // A train that a worker holds for longer is skipped.
 // After this node restarts, it must know the trains that were saved before it hears of a group.
@@ -16,9 +21,18 @@ constexpr Duration kOldest = 24h * 3650;
 
 }  // namespace
 
+bool StreamDealer::has_room_in(const std::string& group) const {
+  const auto is_operators = [](const std::string& name) {
+    return !name.starts_with(kObserversGroup);
+  };
+  const auto operators = std::ranges::count_if(group_of_ | std::views::values, is_operators);
+  return group_of_.size() < kMostWorkers ||
+         (is_operators(group) && std::cmp_less(operators, kKeptForOperators));
+}
+
 void StreamDealer::on_wish(NodeId from, const StreamWish& wish) {
   if (from.role != Role::client || wish.age < 0s || wish.age > kOldest) return;
-  if (!group_of_.contains(from) && group_of_.size() >= kMostWorkers) {
+  if (!group_of_.contains(from) && !has_room_in(wish.group)) {
     host_.send(from, StreamDeal{.refusal = fmt::format("a hall serves at most {} streams at once",
                                                        kMostWorkers)});
     return;

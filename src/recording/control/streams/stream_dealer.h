@@ -21,6 +21,8 @@ class StreamDealer {
   [[nodiscard]] std::size_t workers() const { return group_of_.size(); }
 
  private:
+  [[nodiscard]] bool has_room_in(const std::string& group) const;
+
   Host& host_;
   const Catalog& catalog_;
   RecentVerdicts recent_;
