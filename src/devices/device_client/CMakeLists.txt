@@ -1,1 +1,1 @@
-trainline_component(device_client trainline_device_bus trainline_protocol)
+trainline_component(device_client trainline_device_bus trainline_net trainline_protocol)

@@ -6,6 +6,7 @@
 #include <boost/asio/use_future.hpp>
 #include <boost/asio/write.hpp>
 
+#include "net/name_lookup.h"
 #include "security/stream.h"
 
 namespace trainline::devices {
@@ -19,9 +20,12 @@ std::error_code download(const Address& server, const security::Tls& tls,
   asio::io_context context{1};
   security::Stream stream(tcp::socket(context), tls);
   const auto exchange = [&]() -> asio::awaitable<void> {
-    const auto found = tcp::resolver(context).resolve(server.host, std::to_string(server.port));
-    stream.next_layer().expires_after(timeout);
-    co_await stream.next_layer().async_connect(found, use_awaitable);
+    const Instant deadline = std::chrono::steady_clock::now() + timeout;
+    const net::FoundAddress found = co_await net::look_up(server.host, deadline);
+    if (found.error) throw boost::system::system_error(found.error);
+    const tcp::endpoint endpoint(found.address, server.port);
+    stream.next_layer().expires_at(deadline);
+    co_await stream.next_layer().async_connect(endpoint, use_awaitable);
     co_await stream.async_handshake(security::Stream::Side::client, use_awaitable);
     co_await asio::async_write(stream, asio::buffer(request), use_awaitable);
     co_await asio::async_read(stream, asio::dynamic_buffer(answer), use_awaitable);

@@ -48,7 +48,7 @@ std::vector<NodeId> named_nodes(const Config& config, const std::vector<std::str
   std::vector<NodeId> nodes;
   for (const std::string& name : names) {
     const std::string host = address_of(config, nodes.emplace_back(find_node(config, name))).host;
-    if (whereabouts_of(host) != Whereabouts::here) {
+    if (prompt_whereabouts_of(host) != Whereabouts::here) {
       warn(fmt::format("the others look for {} at {}, which is not this machine", name, host));
     }
   }
@@ -111,18 +111,23 @@ Exit up(const Invocation& invocation, const UpArguments& arguments) {
 
 std::size_t stop_configured(const Config& config, const std::vector<std::string>& names) {
   std::vector<NodeId> nodes;
+  std::string doubt;
   for (const std::string& name : names) {
     // It may have been taken out of the configuration already.
     const auto node = parse_node_name(name);
     if (node && running_pid(config, *node)) {
       nodes.push_back(*node);
-    } else if (const std::string host =
-                   address_of(config, nodes.emplace_back(find_node(config, name))).host;
-               whereabouts_of(host) != Whereabouts::here) {
-      throw ConfigError(fmt::format("{} runs on {}; stop it there", name, host));
+      continue;
     }
+    const std::string host = address_of(config, nodes.emplace_back(find_node(config, name))).host;
+    const Whereabouts where = prompt_whereabouts_of(host);
+    if (where != Whereabouts::here) doubt = fmt::format("{} runs on {}; stop it there", name, host);
+    if (where == Whereabouts::elsewhere) throw ConfigError(doubt);
   }
-  return stop_hall(config, nodes);
+  // A name that does not resolve may be this machine's, and its node about to be restarted.
+  const std::size_t stopped = stop_hall(config, nodes);
+  if (!doubt.empty()) throw ConfigError(doubt);
+  return stopped;
 }
 
 // For a file that no longer leads to its hall. Nothing if no such process was started from it.
@@ -149,9 +154,11 @@ std::size_t stop(const Invocation& invocation, const std::vector<std::string>& n
     return *stopped;
   }
   const Config& config = invocation.config();
-  if (const std::size_t stopped = stop_configured(config, names)) return stopped;
-  // The typo may be in data_dir.
-  if (const auto stopped = stop_started_from(config.file, names)) return *stopped;
+  const std::size_t stopped = stop_configured(config, names);
+  if (!names.empty() && stopped >= names.size()) return stopped;
+  // data_dir may have changed since some of them started.
+  const auto others = stop_started_from(config.file, names);
+  if (stopped != 0 || others) return stopped + others.value_or(0);
   if (!spans_hosts(config)) warn_of_other_hall(config, query_status(config, {.patience = 300ms}));
   return 0;
 }

@@ -8,12 +8,28 @@
 #include <algorithm>
 #include <future>
 #include <memory>
+#include <thread>
 
 #include "base/descriptor.h"
 #include "config/addresses.h"
 
 namespace trainline {
 namespace {
+
+constexpr Duration kLookUpPatience = 2s;
+constexpr Duration kPoll = 1ms;
+
+// A look-up can take half a minute, and cannot be cancelled. Unlike that of std::async, this future
+// does not wait for it as it is destroyed.
+template <class Work>
+auto detached(Work work) {
+  std::packaged_task<decltype(work())()> task(std::move(work));
+  auto result = task.get_future();
+  std::thread(std::move(task)).detach();
+  return result;
+}
+
+bool is_ready(const auto& future) { return future.wait_for(0s) == std::future_status::ready; }
 
 Descriptor tcp_socket() {
   Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket");
@@ -77,20 +93,39 @@ Whereabouts whereabouts_of(const std::string& host) {
   return Whereabouts::elsewhere;
 }
 
+Whereabouts prompt_whereabouts_of(const std::string& host) {
+  auto found = detached([host] { return whereabouts_of(host); });
+  found.wait_for(kLookUpPatience);
+  return is_ready(found) ? found.get() : Whereabouts::unknown;
+}
+
 NodesFound locate_nodes(const Config& config, const std::vector<NodeId>& nodes) {
   // All at once, since each name that does not resolve can take seconds.
   std::map<std::string, std::shared_future<Whereabouts>> hosts;
   for (const NodeId node : nodes) {
     const std::string host = address_of(config, node).host;
-    if (!hosts.contains(host)) hosts[host] = std::async(std::launch::async, whereabouts_of, host);
+    if (!hosts.contains(host)) hosts[host] = detached([host] { return whereabouts_of(host); });
   }
-  NodesFound found;
-  for (const NodeId node : nodes) {
-    const Whereabouts where = hosts.at(address_of(config, node).host).get();
-    if (where == Whereabouts::here) found.here.push_back(node);
-    if (where == Whereabouts::unknown) found.unknown.push_back(node);
+  const Instant deadline = std::chrono::steady_clock::now() + kLookUpPatience;
+  for (Duration pause = kPoll;; pause = std::min(2 * pause, 100 * kPoll)) {
+    NodesFound found;
+    bool has_all = true;
+    for (const NodeId node : nodes) {
+      const auto& host = hosts.at(address_of(config, node).host);
+      const bool is_known = is_ready(host);
+      has_all = has_all && is_known;
+      const Whereabouts where = is_known ? host.get() : Whereabouts::unknown;
+      if (where == Whereabouts::here) found.here.push_back(node);
+      if (where == Whereabouts::unknown) found.unknown.push_back(node);
+    }
+    if (has_all || (!found.here.empty() && std::chrono::steady_clock::now() > deadline))
+      return found;
+    std::this_thread::sleep_for(pause);
   }
-  return found;
+}
+
+std::future<NodesFound> begin_to_locate(const Config& config, std::vector<NodeId> nodes) {
+  return detached([config, nodes = std::move(nodes)] { return locate_nodes(config, nodes); });
 }
 
 std::vector<NodeId> local_nodes(const Config& config) {
@@ -129,10 +164,14 @@ std::optional<NodeId> any_listening_node(const Config& config) {
   };
   std::map<NodeId, std::future<bool>> calls;
   for (const NodeId node : config.nodes()) {
-    calls[node] = std::async(std::launch::async, listens, address_of(config, node));
+    calls[node] =
+        detached([listens, address = address_of(config, node)] { return listens(address); });
   }
-  for (auto& [node, call] : calls) {
-    if (call.get()) return node;
+  for (; !calls.empty(); std::this_thread::sleep_for(kPoll)) {
+    for (auto& [node, call] : calls) {
+      if (is_ready(call) && call.get()) return node;
+    }
+    std::erase_if(calls, [](const auto& it) { return !it.second.valid(); });
   }
   return std::nullopt;
 }

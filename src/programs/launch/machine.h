@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,15 +11,20 @@ namespace trainline {
 
 enum class Whereabouts : std::uint8_t { here, elsewhere, unknown };
 Whereabouts whereabouts_of(const std::string& host);
+// The same, but unknown too if the look-up hangs.
+Whereabouts prompt_whereabouts_of(const std::string& host);
 
 // The nodes whose host is one of this machine's addresses.
 std::vector<NodeId> local_nodes(const Config& config);
-// The same for some of the nodes, and those whose host's name does not resolve.
+// The same for some of the nodes, and those whose host's name does not resolve. Once one
+// has been found here, that includes names whose look-ups hang.
 struct NodesFound {
   std::vector<NodeId> here;
   std::vector<NodeId> unknown;
 };
 NodesFound locate_nodes(const Config& config, const std::vector<NodeId>& nodes);
+// Nobody need wait for it.
+std::future<NodesFound> begin_to_locate(const Config& config, std::vector<NodeId> nodes);
 
 // A sentence, if some nodes are on other machines and so cannot reach those left on loopback.
 std::optional<std::string> unreachable_nodes(const Config& config);

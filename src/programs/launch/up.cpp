@@ -47,7 +47,7 @@ class LateNames {
  private:
   void look_up(std::vector<NodeId> nodes) {
     if (nodes.empty()) return;
-    lookup_ = std::async(std::launch::async, locate_nodes, std::cref(config_), std::move(nodes));
+    lookup_ = begin_to_locate(config_, std::move(nodes));
   }
 
   const Config& config_;
