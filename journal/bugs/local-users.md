@@ -19,3 +19,13 @@ bind a node's lock name, after which the node would not start.
 `tests/system/test_local_users.py` shows each with spare user IDs.
 
 Not fixed: a stranger can take a free TCP port, and etcd's own calls to a peer's port are not checked. That needs TLS between members, and so new peer URLs for every existing hall.
+
+## A new user needed a restart
+
+Known issue 3.14, which a model found. Each server had copied `hall.users` as it started. They now read the list that `reload` renews, and the console restarts with it.
+Removing a user still takes a restart, since that user has the broker's password. `test_a_user_who_is_added_while_the_hall_runs_is_admitted_by_a_reload` shows both.
+
+## Still open: a free port
+
+A model looked at known issue 3.10 again, and changed nothing. Linux lets any user bind a free port above 1023, and only a process that stays could hold it, which `trainline node` and systemd's units do not have.
+The other members' calls could be led through their own gates only with other peer URLs, which every existing hall has stored. `test_known_local_users.py` shows that half.

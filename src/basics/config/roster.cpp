@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/crc.h"
@@ -62,7 +63,8 @@ RosterBoard::RosterBoard(const Config& config)
       device_servers(config.hall.device_servers),
       devices(config.devices),
       geometry(config.geometry),
-      sources(config.sources) {}
+      sources(config.sources),
+      users(config.hall.users) {}
 
 void reload_file(const Config& config, NodeId self,
                  const std::function<void(const Config&)>& check_devices) {
@@ -75,12 +77,17 @@ void reload_file(const Config& config, NodeId self,
                 next.hall.redundancy != config.hall.redundancy ||
                 next.detector.shape != config.detector.shape,
             "base_port, redundancy and the detector's shape change only while the hall is down");
-  refuse_if(next.hall.users != config.hall.users, "hall.users changes only while the hall is down");
   refuse_if(spans_hosts(next) != spans_hosts(config),
             "a hall moves between one machine and several only while it is down");
 
-  // Only this thread changes the devices.
+  // Only this thread changes the devices and the users.
   RosterBoard& board = *config.roster_board;
+  // One who has been let in keeps connections, and the broker's password.
+  const auto stays = [&](std::uint32_t user) {
+    return std::ranges::count(next.hall.users, user) != 0;
+  };
+  refuse_if(!std::ranges::all_of(board.users, stays),
+            "a user leaves hall.users only while the hall is down");
   // Another number of servers would move devices from under those that are running.
   if (!board.devices.empty() && next.hall.device_servers != board.device_servers) {
     next.hall.device_servers = board.device_servers;
@@ -107,7 +114,9 @@ void reload_file(const Config& config, NodeId self,
       self.role == Role::builder ||
       (self.role == Role::control && board.geometry.has_value() != next.geometry.has_value());
   const bool needs_sources = self.role == Role::control && board.sources != next.sources;
-  if (!needs_geometry && !needs_sources && same_devices && board.roster.fingerprint() == in_use)
+  const bool same_users = std::exchange(board.users, next.hall.users) == next.hall.users;
+  if (!needs_geometry && !needs_sources && same_devices && same_users &&
+      board.roster.fingerprint() == in_use)
     return;
   board.device_servers = next.hall.device_servers;
   board.devices = std::move(next.devices);
@@ -144,6 +153,7 @@ bool adopt_roster(Config& config) {
   config.devices = board.devices;
   config.geometry = board.geometry;
   config.sources = board.sources;
+  config.hall.users = board.users;
   return true;
 }
 

@@ -32,6 +32,7 @@ struct RosterBoard {
   std::vector<DeviceGroup> devices;
   std::optional<Geometry> geometry;
   std::vector<SourceSpec> sources;
+  std::vector<std::uint32_t> users;
   std::atomic<unsigned> revision = 0;
 };
 

@@ -14,6 +14,7 @@
 #include "base/descriptor.h"
 #include "config/addresses.h"
 #include "config/fingerprint.h"
+#include "config/roster.h"
 
 namespace trainline::security {
 namespace {
@@ -25,8 +26,10 @@ std::optional<sockaddr_in> address_by(decltype(::getsockname)* call, int connect
   return known && address.sin_family == AF_INET ? std::optional(address) : std::nullopt;
 }
 
-// The TCP socket at `own` that is connected to `other`, or failing that the one that listens there.
-std::optional<inet_diag_msg> socket_at(const sockaddr_in& own, const sockaddr_in& other) {
+// The socket at `own` that is connected to `other`, or failing that the one that listens there.
+// For UDP, the kernel takes the two the other way round.
+std::optional<inet_diag_msg> socket_at(const sockaddr_in& own, const sockaddr_in& other,
+                                       std::uint8_t protocol = IPPROTO_TCP) {
   struct {
     nlmsghdr header;
     inet_diag_req_v2 body;
@@ -34,7 +37,7 @@ std::optional<inet_diag_msg> socket_at(const sockaddr_in& own, const sockaddr_in
                     .nlmsg_type = SOCK_DIAG_BY_FAMILY,
                     .nlmsg_flags = NLM_F_REQUEST},
                    {.sdiag_family = AF_INET,
-                    .sdiag_protocol = IPPROTO_TCP,
+                    .sdiag_protocol = protocol,
                     .id = {.idiag_sport = own.sin_port,
                            .idiag_dport = other.sin_port,
                            .idiag_src = {own.sin_addr.s_addr},
@@ -79,19 +82,32 @@ std::optional<uid_t> server_of(int connection) {
   return found->idiag_uid;
 }
 
+std::optional<uid_t> sender_of(const sockaddr_in& from, const sockaddr_in& to) {
+  const auto found = socket_at(to, from, IPPROTO_UDP);
+  if (!found) return std::nullopt;
+  return found->idiag_uid;
+}
+
 LocalUsers::LocalUsers(const Config& config)
-    : listed_(config.hall.users), data_dir_(config.hall.data_dir), file_(config.file) {
+    : listed_(config.hall.users),
+      board_(config.roster_board),
+      data_dir_(config.hall.data_dir),
+      file_(config.file) {
   for (const NodeId node : config.nodes()) node_dirs_.push_back(config.node_dir(node));
 }
 
 LocalUsers LocalUsers::who_run(const Config& config) {
   LocalUsers users(config);
   users.listed_.clear();
+  users.board_.reset();
   return users;
 }
 
 bool LocalUsers::lists(uid_t user) const {
-  return user == 0 || std::ranges::count(listed_, user) != 0;
+  if (user == 0 || std::ranges::count(listed_, user) != 0) return true;
+  if (!board_) return false;
+  const std::scoped_lock lock(board_->mutex);
+  return std::ranges::count(board_->users, user) != 0;
 }
 
 bool LocalUsers::is_owner(uid_t user) const {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <netinet/in.h>
 #include <sys/types.h>
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -19,6 +21,8 @@ namespace trainline::security {
 std::optional<uid_t> caller_of(int connection);
 // Who listens at the address that this process has called. Nothing if nobody does any more.
 std::optional<uid_t> server_of(int connection);
+// Who holds the UDP socket on this machine from which a datagram came. Nothing if it is closed.
+std::optional<uid_t> sender_of(const sockaddr_in& from, const sockaddr_in& to);
 
 // Those who may use such a hall: the user who runs it, root, and `hall.users`.
 class LocalUsers {
@@ -41,7 +45,8 @@ class LocalUsers {
   [[nodiscard]] bool is_owner(uid_t user) const;
 
   std::vector<uid_t> listed_;
-  std::filesystem::path data_dir_;  // Whoever owns it, or a node's folder in it, runs the hall.
+  std::shared_ptr<RosterBoard> board_;  // It has those that a reload has added.
+  std::filesystem::path data_dir_;      // Whoever owns it, or a node's folder in it, runs the hall.
   std::vector<std::filesystem::path> node_dirs_;
   std::filesystem::path file_;
 };

@@ -129,7 +129,9 @@ auto Dialer::then(Step step) {
   return [this, step, attempt = attempt_](ErrorCode error, auto... /*size*/) {
     if (attempt != attempt_) return;
     if (error == asio::error::eof && is_guest_ && !credentials_) {
-      return fail("it hung up. If you were added to hall.users while it ran, restart the hall");
+      return fail(
+          "it hung up. If you were added to hall.users while it ran, its owner must run `trainline "
+          "reload`");
     }
     if (error) return fail(error.message());
     step();

@@ -113,6 +113,7 @@ def test_another_user_can_neither_change_nor_read_anything(rig):
         reply = stranger(*words.split())
         assert reply.code != 0, reply
     assert "hall.users" in stranger("run", "list").err
+    assert stranger("fetch", 1, rig.folder / "fetched").code == 2
 
     assert [run["run"] for run in friend("run", "list").lines()] == [1]
     assert friend("get", MOTOR, "targetPosition").one()["value"] == 0
@@ -120,11 +121,23 @@ def test_another_user_can_neither_change_nor_read_anything(rig):
     friend("run", "delete", 1, "--yes").ok()
 
 
-def test_a_user_who_is_added_while_the_hall_runs_is_told_to_restart_it(rig):
+def test_a_user_who_is_added_while_the_hall_runs_is_admitted_by_a_reload(rig):
     (hall := configure(rig, users=[str(FRIEND)])).start()
-    hall.cli.config.write_text(hall.cli.config.read_text().replace(str(FRIEND), str(STRANGER)))
-    said = ClientOf(STRANGER, hall)("run", "list").err
-    assert "restart the hall" in said and "is the hall up" not in said
+    console, text = hall.cli.status()["control-0"]["ports"][CONSOLE], hall.cli.config.read_text()
+    hall.cli.config.write_text(text.replace(f'"{FRIEND}"', f'"{FRIEND}", "{STRANGER}"'))
+    added = ClientOf(STRANGER, hall)
+    said = added("run", "list").err
+    assert "trainline reload" in said and "is the hall up" not in said
+
+    hall.cli("reload").ok()
+    added("run", "start", "--trains", 2, "--wait").ok()
+    added("fetch", 1, rig.folder / "fetched").ok()
+    added("set", MOTOR, "targetPosition", 1).ok()
+    wait_for("the console", lambda: b"200 OK" in answer(STRANGER, console, http("GET /"), b"OK"))
+
+    hall.cli.config.write_text(text)
+    reply = hall.cli("reload")
+    assert reply.code != 0 and "only while the hall is down" in reply.text
 
 
 def test_a_plain_user_owns_a_hall_that_root_can_use_and_stop(rig):
