@@ -1,1 +1,1 @@
-trainline_component(udp trainline_input)
+trainline_component(udp trainline_input trainline_security)

@@ -72,7 +72,9 @@ class Receiver {
       const int on = 1;
       ::setsockopt(fd, SOL_UDP, UDP_GRO, &on, sizeof on);
       ::setsockopt(fd, SOL_SOCKET, SO_RXQ_OVFL, &on, sizeof on);
-      const sockaddr_in address = udp_address(settings.host, port);
+      ::setsockopt(fd, SOL_IP, IP_PKTINFO, &on, sizeof on);
+      ::setsockopt(fd, SOL_IP, IP_RECVFRAGSIZE, &on, sizeof on);
+      const sockaddr_in& address = addresses_.emplace_back(udp_address(settings.host, port));
       if (::bind(fd, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
         throw std::system_error(errno, std::generic_category(),
                                 fmt::format("cannot receive on UDP {}:{}", settings.host, port));
@@ -104,8 +106,11 @@ class Receiver {
   bool receive(unsigned port) {
     const std::span<std::byte> room = log_.room();
     iovec buffer{room.data(), room.size()};
-    alignas(cmsghdr) std::array<char, 2 * CMSG_SPACE(sizeof(int))> control{};
-    msghdr message{.msg_iov = &buffer,
+    alignas(cmsghdr) std::array<char, 4 * CMSG_SPACE(sizeof(in_pktinfo))> control{};
+    sockaddr_in from{};
+    msghdr message{.msg_name = &from,
+                   .msg_namelen = sizeof from,
+                   .msg_iov = &buffer,
                    .msg_iovlen = 1,
                    .msg_control = control.data(),
                    .msg_controllen = control.size()};
@@ -113,13 +118,23 @@ class Receiver {
     if (size < 0) return false;
     const auto bytes = static_cast<std::uint32_t>(size);
     std::uint32_t datagram_bytes = bytes;
+    sockaddr_in to = addresses_[port];
+    bool was_fragmented = false;
     for (cmsghdr* it = CMSG_FIRSTHDR(&message); it != nullptr; it = CMSG_NXTHDR(&message, it)) {
       std::uint32_t value = 0;
       std::memcpy(&value, CMSG_DATA(it), sizeof value);
       if (it->cmsg_level == SOL_UDP) datagram_bytes = value;
       if (it->cmsg_level == SOL_SOCKET) drops_.at(port) = value;
+      if (it->cmsg_level == SOL_IP && it->cmsg_type == IP_RECVFRAGSIZE) was_fragmented = true;
+      if (it->cmsg_level == SOL_IP && it->cmsg_type == IP_PKTINFO) {
+        in_pktinfo route{};
+        std::memcpy(&route, CMSG_DATA(it), sizeof route);
+        to.sin_addr = route.ipi_spec_dst;
+      }
     }
-    log_.append({now(), bytes, datagram_bytes, drops_[0] + drops_[1], port});
+    const Instant arrived = now();
+    log_.append({arrived, bytes, datagram_bytes, drops_[0] + drops_[1], port,
+                 origins_.of(from, to, was_fragmented, arrived)});
     return true;
   }
 
@@ -138,7 +153,9 @@ class Receiver {
 
   const PacketLog& log_;
   std::vector<Descriptor> sockets_;
+  std::vector<sockaddr_in> addresses_;
   std::vector<pollfd> polled_;
+  OriginFinder origins_;
   std::array<std::uint32_t, 2> drops_{};
 };
 
@@ -170,8 +187,9 @@ std::vector<std::string> IntakeSettings::arguments() const {
 }
 
 std::uint64_t IntakeSettings::hash() const {
-  return std::hash<std::string>{}(
-      fmt::format("{} {}", sizeof(PacketLog::Header), fmt::join(arguments(), " ")));
+  return std::hash<std::string>{}(fmt::format("{} {} {}", sizeof(PacketLog::Header),
+                                              sizeof(PacketLog::Record),
+                                              fmt::join(arguments(), " ")));
 }
 
 sockaddr_in udp_address(const std::string& host, std::uint16_t port) {

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/time.h"
+#include "udp/origin.h"
 
 namespace trainline {
 
@@ -29,6 +30,7 @@ class PacketLog {
     std::uint32_t datagram_bytes = 0;
     std::uint32_t drops = 0;  // By the sockets, so far.
     std::uint32_t port = 0;
+    Origin origin;
   };
   struct Entry {
     Record record;

@@ -52,6 +52,7 @@ class UdpSource final : public Source {
   UdpSource(const Config& config, unsigned module)
       : detector_(config.detector),
         settings_(IntakeSettings::of(config, module)),
+        guard_(config),
         sorter_(detector_, module, [this](const PacketSorter::Train& train) { deliver(train); }) {
     connect();
     publish();
@@ -194,6 +195,10 @@ class UdpSource final : public Source {
       sorter_.note_drops();
     }
     sorter_.advance(record.arrived);
+    if (std::string objection = guard_.objection_to(record.origin); !objection.empty()) {
+      stranger_ = std::move(objection);
+      return;
+    }
     heard_ = record.arrived;
     starts_.emplace_back(record.arrived, position_);
     const std::size_t step = std::max(record.datagram_bytes, 1U);
@@ -261,6 +266,11 @@ class UdpSource final : public Source {
       }
     }
     counts_ = sorter_.counts();
+    if (!stranger_.empty()) {
+      warned_.erase(stranger_warning_);  // One at a time, however many addresses a flood has.
+      stranger_warning_ = "it ignores packets from " + std::exchange(stranger_, {});
+      warned_[stranger_warning_] = now();
+    }
     if (log_) intake_cpu_ = log_->header().cpu;
   }
 
@@ -271,6 +281,7 @@ class UdpSource final : public Source {
 
   const DetectorConfig detector_;
   const IntakeSettings settings_;
+  const OriginGuard guard_;
   Intake* intake_ = nullptr;
   const Demand* demand_ = nullptr;
 
@@ -282,6 +293,8 @@ class UdpSource final : public Source {
   std::optional<std::uint32_t> drops_;
   PacketSorter sorter_;
   Instant heard_ = now();
+  std::string stranger_;  // The last whose packets were ignored, until that is published.
+  std::string stranger_warning_;
   unsigned frames_ = detector_.shape.frames;  // Of the last whole train.
 
   std::atomic<bool> has_backlog_ = true;

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/types.h>
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "config/config.h"
+#include "security/local_users.h"
+
+// A detector's packets have no credentials. All that can be known is where they come from.
+namespace trainline {
+
+struct Origin {
+  enum class Kind : std::uint32_t {
+    neighbour,     // In the subnet to which it was sent, as slsDetectorPackage demands.
+    fragmented,    // Likewise, but over a network that has no jumbo frames.
+    afar,          // From any other machine.
+    local,         // From a socket of `user`.
+    closed_socket  // From this machine, by nobody knows whom.
+  };
+  Kind kind = Kind::neighbour;
+  in_addr address{};
+  uid_t user = 0;
+};
+
+// For the intake, which must ask while the sender's socket is still open.
+class OriginFinder {
+ public:
+  OriginFinder() { list_networks(); }
+  Origin of(const sockaddr_in& from, const sockaddr_in& to, bool was_fragmented, Instant now);
+
+ private:
+  struct Network {
+    in_addr_t own = 0;
+    in_addr_t mask = 0;
+  };
+  struct Owner {
+    std::optional<uid_t> user;
+    Instant seen;
+  };
+
+  void list_networks();
+  std::optional<uid_t> owner_of(const sockaddr_in& from, const sockaddr_in& to, Instant now);
+
+  std::vector<Network> networks_;
+  Instant listed_{};
+  std::map<std::pair<in_addr_t, in_port_t>, Owner> owners_;
+};
+
+// For the front-end.
+class OriginGuard {
+ public:
+  explicit OriginGuard(const Config& config);
+  // Why that cannot be the hall's detector. Empty if it can.
+  [[nodiscard]] std::string objection_to(const Origin& origin) const;
+
+ private:
+  security::LocalUsers users_;
+  uid_t self_;
+  bool spans_hosts_;  // Then an emulator may be on another machine.
+};
+
+}  // namespace trainline

@@ -1,0 +1,76 @@
+"""A hall takes a detector's packets only from where its detector can be."""
+
+import subprocess
+import sys
+
+import pytest
+from detector.test_udp import udp_hall
+from halls import need_privileges
+
+from security.test_local_users import FRIEND, STRANGER
+from trainline_check.rig.network import HOME, Network
+from trainline_check.rig.waiting import wait_for
+
+SIZES = {"modules": 1, "builders": 1, "storage": 2, "frames": 1, "rows": 16, "cols": 256}
+SEND = """
+import os, socket, struct, sys, time
+user, source, host, port = sys.argv[1:]
+os.seteuid(int(user))
+out = socket.socket(type=socket.SOCK_DGRAM)
+out.bind((source, 0))
+for train in range(1, 2000):
+    header = struct.pack("<QIIQQHHHHIHBB", train, 10, 0, train, 0, 0, 0, 0, 0, 0, 0, 3, 2)
+    out.sendto(header + bytes(8192), (host, int(port)))
+    time.sleep(0.1)
+"""
+
+
+def send(rig, user, source, host, prefix=()):
+    argv = [*prefix, sys.executable, "-c", SEND, str(user), source, host, str(rig.base_port)]
+    rig.stack.callback(rig.stack.enter_context(subprocess.Popen(argv)).kill)
+
+
+def frontend(hall):
+    return hall.cli.status()["frontend-0"]
+
+
+def await_ignored(hall, words):
+    def verdict():
+        status = frontend(hall)
+        assert not status.get("packets")
+        return words in str(status.get("warnings")) or None
+
+    wait_for("a warning", verdict)
+
+
+def test_another_user_of_the_machine_is_no_detector(rig):
+    need_privileges()
+    spec = rig.with_udp(rig.spec(hall_keys={"users": [str(FRIEND)]}, **SIZES))
+    hall = rig.start(spec, dark=False)
+    send(rig, STRANGER, "127.0.0.1", "127.0.0.1")
+    await_ignored(hall, f"user {STRANGER}")
+    send(rig, FRIEND, "127.0.0.1", "127.0.0.1")
+    wait_for("packets", lambda: frontend(hall).get("packets") or None)
+
+
+@pytest.mark.parametrize("place", ["another subnet", "no jumbo frames", "this machine"])
+def test_a_detector_is_in_the_subnet_to_which_it_sends_jumbo_frames(rig, place):
+    need_privileges()
+    network = Network(["detector", "other"])
+    rig.stack.callback(network.close)
+    hall = udp_hall(rig, SIZES, udp_host="0.0.0.0")
+    other = network.prefix("other")
+    if place == "another subnet":
+        subprocess.check_call([*other, *["ip", "address", "add", "198.19.0.9/32", "dev", "eth0"]])
+        subprocess.check_call(["ip", "route", "add", "198.19.0.9", "dev", "switch"])
+        send(rig, 0, "198.19.0.9", HOME, other)
+        await_ignored(hall, "198.19.0.9, which is not in the subnet")
+    elif place == "no jumbo frames":
+        subprocess.check_call([*other, *["ip", "link", "set", "eth0", "mtu", "1500"]])
+        send(rig, 0, "0.0.0.0", HOME, other)
+        await_ignored(hall, "no jumbo frames")
+    else:
+        send(rig, STRANGER, HOME, HOME)
+        await_ignored(hall, f"user {STRANGER}")
+    send(rig, 0, "0.0.0.0", HOME, network.prefix("detector"))
+    wait_for("packets", lambda: frontend(hall).get("packets") or None)
