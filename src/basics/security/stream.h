@@ -14,15 +14,38 @@ namespace trainline::security {
 class Stream {
  public:
   using Tcp = boost::beast::tcp_stream;
+  using Secure = boost::beast::ssl_stream<Tcp&>;
   using executor_type = Tcp::executor_type;  // NOLINT(readability-identifier-naming)
   using Side = boost::asio::ssl::stream_base::handshake_type;
 
   Stream(boost::asio::ip::tcp::socket socket, const Tls& tls)
-      : tcp_(std::make_unique<Tcp>(std::move(socket))),
-        tls_(tls ? std::make_unique<boost::beast::ssl_stream<Tcp&>>(*tcp_, *tls) : nullptr) {}
+      : tcp_(std::make_shared<Tcp>(std::move(socket))),
+        tls_(tls ? std::make_shared<Secure>(*tcp_, *tls) : nullptr) {}
 
   executor_type get_executor() { return tcp_->get_executor(); }
   Tcp& next_layer() { return *tcp_; }
+
+  // Follows a stream wherever it is moved, for the thread that serves it.
+  class Handle {
+   public:
+    explicit Handle(const Stream& stream) : tcp_(stream.tcp_), tls_(stream.tls_) {}
+
+    // Whether it is open, and the peer has yet to prove that it holds a certificate.
+    [[nodiscard]] bool is_anonymous() const {
+      const auto tcp = tcp_.lock();
+      const auto tls = tls_.lock();
+      if (!tcp || !tls || !tcp->socket().is_open()) return false;
+      return SSL_is_init_finished(tls->native_handle()) == 0 ||
+             SSL_get0_peer_certificate(tls->native_handle()) == nullptr;
+    }
+    void close() const {
+      if (const auto tcp = tcp_.lock()) tcp->close();
+    }
+
+   private:
+    std::weak_ptr<Tcp> tcp_;
+    std::weak_ptr<Secure> tls_;
+  };
 
   template <class Token>
   auto async_handshake(Side side, Token&& token) {
@@ -54,8 +77,8 @@ class Stream {
  private:
   using Error = boost::system::error_code;
 
-  std::unique_ptr<Tcp> tcp_;
-  std::unique_ptr<boost::beast::ssl_stream<Tcp&>> tls_;
+  std::shared_ptr<Tcp> tcp_;
+  std::shared_ptr<Secure> tls_;
 };
 
 }  // namespace trainline::security

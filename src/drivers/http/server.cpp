@@ -125,6 +125,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       // In this order, a delay between the two makes the request seem older, and never younger.
       request.arrived = std::chrono::steady_clock::now();
       request.arrived -= since_last_arrival(stream_.next_layer().socket());
+      request.keep_seat = [seat = seat_.get()] { seat->is_vouched_for = true; };
       handler_(std::move(request), respond);
     } catch (const std::exception& failure) {
       respond({.status = 500, .body = failure.what()});

@@ -24,6 +24,9 @@ struct Request {
   std::string body;
   std::string peer;                               // The sender's address.
   std::chrono::steady_clock::time_point arrived;  // In the socket, to within a few milliseconds.
+  // The handler calls it, before it returns, if it has found good credentials in the request. No
+  // flood then displaces the connection.
+  std::function<void()> keep_seat;
 
   [[nodiscard]] std::string header(const std::string& name) const {
     return headers.contains(name) ? headers.at(name) : "";

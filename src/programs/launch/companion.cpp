@@ -25,10 +25,12 @@ namespace trainline {
 namespace {
 
 // Snapshots of thousands of devices are large, and a frozen subscriber must not hold up the rest.
+// NATS counts callers before they have logged in, so a limit on them would let strangers shut out
+// all others. It drops those after seconds, and those for which it has no descriptor wait in turn.
 constexpr const char* kSettings = R"(max_payload: 64MB
 max_pending: 256MB
 write_deadline: "2s"
-max_connections: 4096
+max_connections: -1
 logfile_size_limit: 10MB
 )";
 
