@@ -435,6 +435,8 @@ FetchReport Client::fetch(RunId run, const std::filesystem::path& folder,
                   fetch_step(session, run, folder, options, report)});
   } catch (const ClientError&) {
     throw;
+  } catch (const ConfigError&) {
+    throw;
   } catch (const std::runtime_error& error) {  // Of the folder.
     throw ClientError(ClientError::Kind::failed, error.what());
   }

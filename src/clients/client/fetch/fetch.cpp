@@ -312,7 +312,7 @@ class Fetch {
     if (const auto trains = std::exchange(tables_to_join_, std::nullopt); trains && !is_fetched) {
       if (start(Batch::Kind::tables, trains->first, trains->second)) return;
     }
-    while (joined_end_ < plan().end() && plan().end_of_range(joined_end_) <= due) {
+    while (joined_end_ < std::min(due, plan().end()) && plan().end_of_range(joined_end_) <= due) {
       const TrainId first = std::exchange(joined_end_, plan().end_of_range(joined_end_));
       if (!start(Batch::Kind::frames, first, joined_end_)) continue;
       tables_to_join_.emplace(first, joined_end_);
