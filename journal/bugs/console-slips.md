@@ -21,3 +21,17 @@ Models that tested the console in a browser found these. `tests/system/test_cons
 Keeping only the binned frame would have been enough to make Hold true, but a slow link would then never get single pixels. The cost is up to 256 MB in a console that is being watched.
 A first version kept 150 frames, and the test of frozen viewers rightly saw its memory grow.
 Quick clicks on Older now count as one.
+
+## A second round
+
+Models found these too (known issues 3.58 and 3.59), and the last by reading. The tests are in `test_console_slips.py` and `test_console_log_out.py`.
+
+| It showed as | Cause | Fix |
+|---|---|---|
+| Three further commands removed a move's line | The page kept the last three | It keeps all that have not ended |
+| Other devices' messages left the list no height | They had no limit | They scroll within a quarter of the window |
+| MOTOR/10 read as MOTOR/1 | Names wrapped anywhere | They wrap after `/` or `_`, and not before a number |
+| Log out did nothing in a network cut | Nobody caught the error | The page says that it is still logged in |
+| An expired login lost its live view in a pause, and the page blamed the node | It closed its socket to open a new one, which was refused | It keeps the old one until a new one is open. If that breaks, it asks for a login, since an expired ticket must open nothing |
+| After its own pause, the console said that a device server "did not answer in time" | A read's time ran on. Subscriptions were not affected | Such a read is made again (`test_console_pause.py`) |
+| The link to another control node led to "To log in" | A cookie belongs to one host | A click takes the ticket along. So the page's own script can now read it |

@@ -33,16 +33,12 @@ Credentials read_folder(const Config& config, Rank rank) {
     throw ConfigError(fmt::format("{} {}. {}", (read.folder / file).string(), problem,
                                   how_to_copy(config, rank)));
   };
-  const auto text_of = [&](const std::string& file) {
-    std::ostringstream text;
-    text << std::ifstream(read.folder / file).rdbuf();
-    return text.str();
-  };
   for (const Rank of : kRanks) {
-    read.certificates.at(raw(of)) = parse_certificate(text_of(certificate_file(of)));
+    read.certificates.at(raw(of)) =
+        parse_certificate(read_private(read.folder / certificate_file(of)));
     if (!read.certificate(of)) fail(certificate_file(of), "is missing, unreadable or damaged");
   }
-  read.key = parse_key(text_of(kKeyFile));
+  read.key = parse_key(read_private(read.folder / kKeyFile));
   if (!read.key || !belong_together(read.identity())) {
     fail(kKeyFile, "is not the key of " + certificate_file(rank));
   }
@@ -149,11 +145,19 @@ std::string how_to_copy(const Config& config, Rank rank) {
       rank == Rank::node ? "`node`" : "`operator` or `observer`", config.hall.secrets_dir.string());
 }
 
+std::string read_private(const fs::path& file) {
+  std::ostringstream text;
+  text << std::ifstream(file).rdbuf();
+  return text.str();
+}
+
 void write_private(const fs::path& file, std::string_view text) {
   std::string draft = file.string() + ".XXXXXX";
   const Descriptor out(::mkostemp(draft.data(), O_CLOEXEC), file.c_str());
   if (::write(out.get(), text.data(), text.size()) != std::ssize(text) || ::fsync(out.get()) != 0) {
-    throw std::system_error(errno, std::generic_category(), file);
+    const int cause = errno;
+    ::unlink(draft.c_str());
+    throw std::system_error(cause, std::generic_category(), file);
   }
   fs::rename(draft, file);
 }

@@ -41,6 +41,8 @@ bool has_secrets(const Config& config);
 // A sentence that says what to copy where.
 std::string how_to_copy(const Config& config, Rank rank);
 
+// Empty if it cannot be read.
+std::string read_private(const std::filesystem::path& file);
 // Replaces `file` with one that only its owner can read.
 void write_private(const std::filesystem::path& file, std::string_view text);
 

@@ -8,6 +8,7 @@
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <stdexcept>
@@ -116,6 +117,20 @@ Identity new_server_identity(const Identity& authority, const std::vector<std::s
                 {NID_ext_key_usage, "serverAuth,clientAuth"},
                 {NID_subject_alt_name, names}},
                &authority);
+}
+
+bool is_server_identity(const Identity& server, const Certificate& authority,
+                        const std::vector<std::string>& hosts) {
+  X509* certificate = server.certificate.get();
+  const auto is_named = [&](const std::string& host) {
+    return X509_check_ip_asc(certificate, host.c_str(), 0) == 1 ||
+           X509_check_host(certificate, host.c_str(), host.size(), 0, nullptr) == 1;
+  };
+  const bool fits = server.key && server.certificate && belong_together(server) &&
+                    X509_verify(certificate, X509_get0_pubkey(authority.get())) == 1 &&
+                    std::ranges::all_of(hosts, is_named);
+  ERR_clear_error();
+  return fits;
 }
 
 std::string to_pem(const Key& key) {

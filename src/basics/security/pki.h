@@ -31,6 +31,10 @@ std::string user_name(Rank rank);
 Identity new_identity(Rank rank);
 Identity new_server_identity(const Identity& authority, const std::vector<std::string>& hosts);
 
+// Whether new_server_identity() could have made it from the same arguments.
+bool is_server_identity(const Identity& server, const Certificate& authority,
+                        const std::vector<std::string>& hosts);
+
 std::string to_pem(const Key& key);
 std::string to_pem(const Certificate& certificate);
 // Null if the text holds none.

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <boost/algorithm/hex.hpp>
-#include <boost/algorithm/string.hpp>
 
 namespace trainline::security {
 namespace {
@@ -14,25 +13,31 @@ constexpr const char* kPurpose = "trainline ticket\n";
 
 std::string make_ticket(const Credentials& own, WallTime now) {
   const std::string claim =
-      fmt::format("{}.{}", rank_name(own.rank), (now + kTicketLife).time_since_epoch() / 1s);
+      fmt::format("{}.{}.{}", rank_name(own.rank), (now + kTicketLife).time_since_epoch() / 1s,
+                  boost::algorithm::hex_lower(random_bytes(8)));
   return claim + "." + boost::algorithm::hex_lower(sign(own.key, kPurpose + claim));
 }
 
 std::optional<Rank> rank_of_ticket(const std::string& ticket, const Credentials& own,
                                    WallTime now) {
-  std::vector<std::string> parts;
-  boost::split(parts, ticket, [](char letter) { return letter == '.'; });
-  const auto* rank = std::ranges::find(kRanks, parts.front(), rank_name);
-  if (parts.size() != 3 || rank == kRanks.end()) return std::nullopt;
-  if (std::strtoll(parts[1].c_str(), nullptr, 10) < now.time_since_epoch() / 1s)
-    return std::nullopt;
+  const std::string claim = claim_of(ticket);
+  const auto* rank = std::ranges::find(kRanks, claim.substr(0, claim.find('.')), rank_name);
+  if (rank == kRanks.end() || has_expired(claim, now)) return std::nullopt;
   try {
-    const bool genuine = is_signed_by(own.certificate(*rank), kPurpose + parts[0] + "." + parts[1],
-                                      boost::algorithm::unhex(parts[2]));
+    const bool genuine = is_signed_by(own.certificate(*rank), kPurpose + claim,
+                                      boost::algorithm::unhex(ticket.substr(claim.size() + 1)));
     return genuine ? std::optional(*rank) : std::nullopt;
   } catch (const boost::algorithm::hex_decode_error&) {
     return std::nullopt;
   }
+}
+
+std::string claim_of(const std::string& ticket) { return ticket.substr(0, ticket.rfind('.')); }
+
+bool has_expired(const std::string& claim, WallTime now) {
+  const std::size_t dot = claim.find('.');
+  return dot == std::string::npos ||
+         std::strtoll(claim.c_str() + dot + 1, nullptr, 10) < now.time_since_epoch() / 1s;
 }
 
 }  // namespace trainline::security

@@ -39,10 +39,35 @@ void demand_certificate(ssl::context& tls, const Credentials& credentials, Admit
   tls.set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
 }
 
-Identity server_identity(const Config& config, NodeId self, const Credentials& credentials) {
+std::vector<std::string> names_of(const Config& config, NodeId self) {
   std::vector<std::string> hosts{address_of(config, self).host, "localhost", "127.0.0.1"};
   if (const std::string name = asio::ip::host_name(); is_host_name(name)) hosts.push_back(name);
-  return new_server_identity(credentials.identity(), hosts);
+  return hosts;
+}
+
+Identity server_identity(const Config& config, NodeId self, const Credentials& credentials) {
+  return new_server_identity(credentials.identity(), names_of(config, self));
+}
+
+// It stays the same, so that a browser can trust it alone. One that trusted the authority would
+// believe any host of the hall about any name.
+Identity identity_for_browsers(const Config& config, NodeId self, const Credentials& credentials) {
+  const std::filesystem::path folder = config.node_dir(self) / "tls";
+  const std::filesystem::path key = folder / "console.key";
+  const std::filesystem::path certificate = folder / "console.crt";
+  Identity identity{parse_key(read_private(key)), parse_certificate(read_private(certificate))};
+  if (is_server_identity(identity, credentials.certificate(Rank::node), names_of(config, self))) {
+    return identity;
+  }
+  identity = server_identity(config, self, credentials);
+  try {
+    std::filesystem::create_directories(folder);
+    write_private(key, to_pem(identity.key));
+    write_private(certificate, to_pem(identity.certificate));
+  } catch (const std::system_error&) {
+    return identity;  // A full disk must not keep the console from serving.
+  }
+  return identity;
 }
 
 }  // namespace
@@ -63,8 +88,9 @@ std::string url_of(const Config& config, const Address& address) {
 Tls server_tls(const Config& config, NodeId self, Admit admit) {
   const auto credentials = credentials_of(config, Rank::node);
   if (!credentials) return nullptr;
+  if (admit == Admit::anyone) return showing(identity_for_browsers(config, self, *credentials));
   Tls tls = showing(server_identity(config, self, *credentials));
-  if (admit != Admit::anyone) demand_certificate(*tls, *credentials, admit);
+  demand_certificate(*tls, *credentials, admit);
   return tls;
 }
 

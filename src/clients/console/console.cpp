@@ -8,6 +8,7 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include <csignal>
+#include <thread>
 
 #include "client/error.h"
 #include "console/api.h"
@@ -73,6 +74,28 @@ class Clock {
  private:
   Instant born_ = devices::boot_clock();
   double first_ = to_seconds(std::chrono::system_clock::now());
+};
+
+// Notices that this process has stood still.
+class Pauses {
+ public:
+  [[noreturn]] void watch() {
+    for (;; std::this_thread::sleep_for(kShortest / 2)) {
+      const Instant now = devices::boot_clock();
+      if (now - awake_at_.load() > kShortest) woke_at_ = now;
+      awake_at_ = now;
+    }
+  }
+
+  [[nodiscard]] bool any_since(Instant then) const {
+    return devices::boot_clock() - awake_at_.load() > kShortest || woke_at_.load() > then;
+  }
+
+ private:
+  static constexpr Duration kShortest = 1s;
+
+  std::atomic<Instant> awake_at_ = devices::boot_clock();
+  std::atomic<Instant> woke_at_{};
 };
 
 http::Response success(const Json& body) { return json_response(200, body); }
@@ -148,7 +171,6 @@ class Console {
   Console(const Config& config, NodeId control, RunDescriber describer)
       : config_(config),
         describer_(describer),
-        credentials_(security::credentials_of(config)),
         devices_(config, bulletin_),
         hall_([this](const Standby::Wanted& wanted) {
           watch_hall(config_, bulletin_, frames_, wanted);
@@ -157,6 +179,7 @@ class Console {
          {address_of(config, control).host, boost::asio::ip::host_name(), {"localhost"}}) {
       names_.push_back(boost::to_lower_copy(name));
     }
+    if (spans_hosts(config)) logins_.emplace(config, control);
   }
 
   void handle(const http::Request& request, const http::Respond& respond) {
@@ -166,13 +189,15 @@ class Console {
     const bool is_command =
         commands().contains(request.path) || device_commands().contains(request.path);
     std::optional<security::Rank> rank;
-    if (credentials_) {
-      if (request.path == kLoginPath) return respond(log_in(request, *credentials_));
+    if (logins_) {
+      if (request.path == kLoginPath) return respond(logins_->log_in(request));
       if (request.path == kLogoutPath && request.method == "POST") {
-        return respond(log_out(*credentials_));
+        return respond(logins_->log_out(request));
       }
-      rank = rank_of(request, *credentials_);
+      rank = logins_->rank_of(request);
       if (!rank) return respond(ask_to_log_in(request));
+      request.keep_seat();
+      if (request.path == kEndedTicketsPath) return respond({.body = logins_->ended().text()});
       if (is_command && *rank < security::Rank::operator_) {
         return respond(
             json_response(403, {{"outcome", "refused"}, {"cause", security::kOnlyOperators}}));
@@ -187,8 +212,10 @@ class Console {
       return respond(json_response(200, {{"seconds", clock_.seconds()}}));
     }
     if (request.path == "/api/session") {
-      return respond(
-          json_response(200, {{"rank", rank ? Json(security::rank_name(*rank)) : Json()}}));
+      if (!rank) return respond(json_response(200, {{"rank", nullptr}}));
+      // The page takes the ticket along to another control node.
+      return respond(json_response(
+          200, {{"rank", security::rank_name(*rank)}, {"ticket", logins_->ticket_in(request)}}));
     }
     const std::string& path = request.path;
     if (reads().contains(path)) return read(reads().at(path), reads_, request, respond);
@@ -197,9 +224,11 @@ class Console {
       return read(slow_reads().at(path), lane, request, respond);
     }
     if (pictures().contains(path)) return read(pictures().at(path), reads_, request, respond);
-    respond(request.path == "/api/live" ? http::Response{.dialogue = viewer()}
-                                        : page(request.path));
+    if (path != "/api/live") return respond(page(path));
+    respond({.dialogue = logins_ ? logins_->until_log_out(request, viewer()) : viewer()});
   }
+
+  [[noreturn]] void stay() { pauses_.watch(); }
 
  private:
   http::Dialogue viewer() {
@@ -220,8 +249,16 @@ class Console {
     if (!request.query) {
       return respond(failure(Status::invalid, "the query must be percent-encoded"));
     }
-    lane.add([endpoint, call = call_with(*request.query)] { return perform(endpoint, call); },
-             respond);
+    const auto work = [this, endpoint, call = call_with(*request.query)] {
+      for (;;) {
+        // If its time ran out while the console stood still, whoever was asked is not to blame.
+        const Instant began = devices::boot_clock();
+        http::Response response = perform(endpoint, call);
+        const bool timed_out = response.status >= 503 && devices::boot_clock() - began > 1s;
+        if (!timed_out || !pauses_.any_since(began)) return response;
+      }
+    };
+    lane.add(work, respond);
   }
 
   void command(const http::Request& request, http::Respond respond) {
@@ -273,9 +310,10 @@ class Console {
 
   const Config& config_;
   RunDescriber describer_;
-  std::shared_ptr<const security::Credentials> credentials_;
+  std::optional<Logins> logins_;
   std::vector<std::string> names_;
   const Clock clock_;
+  Pauses pauses_;
   FirstAnswers first_answers_;
   Bulletin bulletin_;
   RecentFrames frames_{config_, bulletin_};
@@ -294,12 +332,16 @@ std::string url_of(const Config& config, NodeId control) {
   return security::url_of(config, address) + "/";
 }
 
-std::string login_url_of(const Config& config, NodeId control) {
+std::string new_ticket(const Config& config) {
   const auto own = security::credentials_of(config);
-  if (!own) return url_of(config, control);
+  return own ? security::make_ticket(*own, std::chrono::system_clock::now()) : "";
+}
+
+std::string login_url_of(const Config& config, NodeId control, const std::string& ticket) {
+  if (ticket.empty()) return url_of(config, control);
   return fmt::format("{}{}?ticket={}",
                      security::url_of(config, address_of(config, control, Service::console)),
-                     kLoginPath, security::make_ticket(*own, std::chrono::system_clock::now()));
+                     kLoginPath, ticket);
 }
 
 void serve(const Config& config, NodeId control, RunDescriber describer) {
@@ -313,7 +355,7 @@ void serve(const Config& config, NodeId control, RunDescriber describer) {
                             [&](const http::Request& request, http::Respond respond) {
                               console.handle(request, with_browser_rules(std::move(respond)));
                             });
-  for (;;) ::pause();
+  console.stay();
 }
 
 }  // namespace trainline::console

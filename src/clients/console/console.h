@@ -6,8 +6,9 @@
 namespace trainline::console {
 
 std::string url_of(const Config& config, NodeId control);
-// With a ticket of this process's rank, if the hall needs one. It is a secret.
-std::string login_url_of(const Config& config, NodeId control);
+// Of this process's rank. It is a secret, or empty if the hall needs none.
+std::string new_ticket(const Config& config);
+std::string login_url_of(const Config& config, NodeId control, const std::string& ticket);
 
 // Serves the web console at a control node's console port, until a signal ends the process.
 // Throws if it cannot listen.

@@ -30,27 +30,45 @@ std::string ticket_of(const http::Request& request, const security::Credentials&
 
 }  // namespace
 
-std::optional<security::Rank> rank_of(const http::Request& request,
-                                      const security::Credentials& own) {
-  return security::rank_of_ticket(ticket_of(request, own), own, std::chrono::system_clock::now());
+Logins::Logins(const Config& config, NodeId self)
+    : own_(security::credentials_of(config)), ended_(config, self) {}
+
+std::string Logins::ticket_in(const http::Request& request) const {
+  return ticket_of(request, *own_);
 }
 
-http::Response log_in(const http::Request& request, const security::Credentials& own) {
+std::optional<security::Rank> Logins::rank_of_ticket(const std::string& ticket) const {
+  if (ended_.has(ticket)) return std::nullopt;
+  return security::rank_of_ticket(ticket, *own_, std::chrono::system_clock::now());
+}
+
+std::optional<security::Rank> Logins::rank_of(const http::Request& request) const {
+  return rank_of_ticket(ticket_in(request));
+}
+
+http::Response Logins::log_in(const http::Request& request) const {
   if (!request.query || !request.query->contains("ticket")) return ask_to_log_in(request);
   const std::string& ticket = request.query->at("ticket");
-  const auto rank = security::rank_of_ticket(ticket, own, std::chrono::system_clock::now());
+  const auto rank = rank_of_ticket(ticket);
   if (!rank) return ask_to_log_in(request);
   http::Response response{.status = 303, .headers = {{"Location", "/"}}};
-  if (rank_of(request, own) <= rank) {
-    response.headers["Set-Cookie"] = cookie_start(own) + ticket + kCookieRules;
+  if (rank_of(request) <= rank) {
+    response.headers["Set-Cookie"] = cookie_start(*own_) + ticket + kCookieRules;
   }
   return response;
 }
 
-http::Response log_out(const security::Credentials& own) {
+http::Response Logins::log_out(const http::Request& request) {
+  if (rank_of(request)) ended_.end(ticket_in(request));
   return {.content_type = "application/json",
           .body = "{}",
-          .headers = {{"Set-Cookie", cookie_start(own) + kCookieRules + "; Max-Age=0"}}};
+          .headers = {{"Set-Cookie", cookie_start(*own_) + kCookieRules + "; Max-Age=0"}}};
+}
+
+http::Dialogue Logins::until_log_out(const http::Request& request, http::Dialogue dialogue) const {
+  return [this, ticket = ticket_in(request), dialogue = std::move(dialogue)](http::Answer answer) {
+    if (!ended_.has(ticket)) dialogue(std::move(answer));
+  };
 }
 
 http::Response ask_to_log_in(const http::Request& request) {

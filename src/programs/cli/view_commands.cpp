@@ -25,9 +25,10 @@ Exit run_console(const Invocation& invocation, const std::string& serve) {
     if (node.role != Role::control) return complain(Exit::usage, serve + " is not a control node");
     console::serve(config, node, {summary_json, summary_text});
   }
+  const std::string ticket = console::new_ticket(config);
   for (unsigned index = 0; index < config.hall.control; ++index) {
     const std::string url = console::url_of(config, control_node(index));
-    const std::string login_url = console::login_url_of(config, control_node(index));
+    const std::string login_url = console::login_url_of(config, control_node(index), ticket);
     if (invocation.json) {
       print_json_line(
           {{"node", node_name(control_node(index))}, {"url", url}, {"login_url", login_url}});

@@ -211,3 +211,48 @@ def test_a_request_with_an_unknown_key_is_not_obeyed(rig):
     ):
         assert "no option" in ask(f"{viewers.console_url(hall)}api/{path}", body)[1]["cause"]
     assert devices["M0"].targetPosition == 0
+
+
+def test_a_moves_line_outlasts_any_number_of_other_commands(rig, page):
+    hall, devices = device_halls.start(rig, MOTORS)
+    devices["M0"].speed = 0.1
+    page.goto(viewers.console_url(hall) + "#devices/M0")
+    outcome = page.locator("#device .outcome")
+    page.fill(TARGET, "50")
+    page.press(TARGET, "Enter")
+    expect(outcome).to_contain_text("underway")
+    # Each of these is refused, so none takes the place of the move.
+    page.route("**/api/device/call", lambda it: it.fulfill(status=409, json={"cause": "no"}))
+    page.route("**/api/device/set", lambda it: it.fulfill(status=409, json={"cause": "no"}))
+    page.fill("[data-property=speed] input", "1")
+    page.fill(TARGET, "5o")
+    for button in page.locator("#device form button").all():
+        button.click()
+    expect(outcome).to_contain_text("stop · Not applied")
+    devices["M0"].stop()
+    expect(outcome).to_contain_text("set targetPosition 50 · Interrupted")
+
+
+def test_the_list_of_devices_stays_readable_beside_messages_and_a_pinned_device(rig, page):
+    name = "HLS_SAMPLE_STAGE/MOTOR/"
+    hall, _ = device_halls.start(rig, MOTORS.replace("M{", name + "{").replace("3", "15"))
+    page.set_viewport_size({"width": 1100, "height": 700})
+    page.goto(viewers.console_url(hall) + f"#devices?pin={name}14")
+    links = page.locator("#devices td a")
+    expect(links).to_have_count(15)
+    for link in links.all():
+        # A name may wrap, but its number stays with the word before it.
+        assert link.evaluate("""(link) => {
+            const text = link.lastChild.firstChild ?? link.lastChild, range = new Range();
+            range.setStart(text, text.length - link.textContent.match(/MOTOR.*/)[0].length);
+            range.setEnd(text, text.length);
+            return range.getClientRects().length == 1;
+        }""")
+    for number in range(14):
+        page.evaluate(f"location.hash = '#devices/{name}{number}?pin={name}14'")
+        expect(page.locator("#device h2")).to_have_text(f"{name}{number}")
+        page.fill(f"#device {TARGET}", "wrong")
+        page.press(f"#device {TARGET}", "Enter")
+        expect(page.locator("#device .outcome")).to_contain_text("Not applied")
+    expect(page.locator("#other-outcomes p")).to_have_count(13)
+    assert page.locator("#devices .scroll").bounding_box()["height"] > 200

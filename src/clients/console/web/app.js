@@ -7,7 +7,7 @@ import { LedgerPage } from "./ledger.js";
 import { cutOff, follow, hallNow, live, silence } from "./live.js";
 import { Pipeline } from "./pipeline.js";
 import { RunControl, catalogStaleness } from "./run.js";
-import { LoggedOut, Rank, followSession } from "./session.js";
+import { LoggedOut, OtherConsole, Rank, followSession, isLoggedOut } from "./session.js";
 import { HitRate, Results, Strip, Throughput } from "./trains.js";
 import { clock, count, html, span } from "./ui.js";
 
@@ -42,10 +42,13 @@ function Badges() {
 }
 
 function CutOff() {
+  if (isLoggedOut()) {
+    return html`<p id="cut-off" class="banner" role="alert">The live view needs a new login. Nothing on this page is current.</p>`;
+  }
   const others = (live.nodes?.consoles ?? []).filter(({ url }) => url !== `${location.origin}/`);
   return html`<p id="cut-off" class="banner" role="alert">
     No word from this control node for ${span(silence())}. Nothing on this page is current.
-    ${others.map(({ name, url }) => html` <a href=${url + location.hash}>Try ${name}</a>`)}
+    ${others.map((other) => html`<${OtherConsole} ...${other} />`)}
   </p>`;
 }
 

@@ -4,7 +4,7 @@ import { useRead } from "./reads.js";
 import { command } from "./requests.js";
 import { clock, html, useRef, useState } from "./ui.js";
 
-const MOST_SHOWN = 3;
+const MOST_SHOWN = 3; // Of the commands that have ended.
 const REPEAT_MS = 600; // The same command again within this time is a slip of the finger.
 const SHOWN_MS = { good: 15_000, warn: 600_000, bad: 600_000 };
 
@@ -62,7 +62,11 @@ export function useCommands(device) {
   const [list] = useState(() => byDevice.get(device) ?? { shown: [] });
   const [, redraw] = useState();
   const last = useRef({});
-  const show = (all) => redraw((list.shown = all.slice(-MOST_SHOWN)));
+  function show(all) {
+    const endOf = ({ end, answer }) => end?.at ?? (answer && answer.body.completion !== "underway" && Date.now());
+    const gone = all.filter(endOf).sort((a, b) => endOf(a) - endOf(b)).slice(0, -MOST_SHOWN);
+    redraw((list.shown = all.filter((sent) => !gone.includes(sent))));
+  }
   function add(sent) {
     if (device != null) byDevice.set(device, list);
     show([...list.shown.filter(({ target, end }) => target !== sent.target || !end), sent]);

@@ -36,6 +36,8 @@ function Chosen({ device }) {
 const Pinned = ({ device }) =>
   html`<${Camera} device=${device} /><${DevicePanel} ...${useDevice(device)} note=${html`<${Pin} device=${device} />`} />`;
 
+const partsOf = (name) => name.split(/(?<=[/_])(?=\D)/).map((part) => html`<span class="part">${part}</span>`);
+
 export function DevicesPage({ chosen }) {
   const { data, error } = useRead("devices", { words: setting("search") }, { every: 1 });
   const cut = data?.found > data?.listed.length ? `the first ${data.listed.length} of ` : "";
@@ -47,7 +49,7 @@ export function DevicesPage({ chosen }) {
       <${Table} heads=${["Device", "Class", "State"]}>
         ${data?.listed.map(
           (row) => html`<tr key=${row.device} class=${row.device === chosen ? "chosen" : ""}>
-            <td class="wide"><a href=${deviceLink(row.device)}>${row.device}</a></td>
+            <td class="wide"><a href=${deviceLink(row.device)} aria-label=${row.device}>${partsOf(row.device)}</a></td>
             <td>${row.class}</td>
             <td class="words ${row.stale ? "muted" : deviceTone(row)}">${row.stale ? "stale: out of reach" : show(conditionOf(row))}</td>
           </tr>`,

@@ -47,19 +47,29 @@ function take(buffer) {
 
 export function follow(draw) {
   let socket;
+  let successor;
   let openedAt = -Infinity;
   function tend() {
     const dead = socket?.readyState > WebSocket.OPEN;
     const mute = Math.min(silence(), localNow() - openedAt) > RECONNECT_AFTER_S;
     if (document.hidden || (socket && !dead && !mute) || localNow() - openedAt < 1) return;
-    socket?.close();
     openedAt = localNow();
-    const mine = (socket = new WebSocket(
+    // The old socket stays until a new one has opened, which none does once the login has expired.
+    if (successor !== socket) successor?.close();
+    const mine = (successor = new WebSocket(
       new URL("api/live", location.href).href.replace(/^http/, "ws"),
     ));
+    if (!socket || socket.readyState !== WebSocket.OPEN) {
+      socket?.close();
+      socket = mine;
+    }
     const ask = () => mine.readyState === WebSocket.OPEN && mine.send("next");
     mine.binaryType = "arraybuffer";
-    mine.onopen = ask;
+    mine.onopen = () => {
+      if (socket !== mine) socket.close();
+      socket = mine;
+      ask();
+    };
     mine.onmessage = ({ data }) => {
       take(data);
       requestAnimationFrame(() => {

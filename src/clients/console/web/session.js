@@ -7,6 +7,9 @@ const ASK_EVERY_MS = 3000;
 
 // `rank` is null in a hall that needs no login.
 let session = {};
+let logOutFailed = false;
+
+export const isLoggedOut = () => !!session.advice;
 
 export async function followSession() {
   try {
@@ -26,8 +29,21 @@ export function ForOperators({ children }) {
 }
 
 async function logOut() {
-  await request("api/logout", { method: "POST", headers: { "Content-Type": "application/json" } }, 15000);
-  location.reload();
+  const options = { method: "POST", headers: { "Content-Type": "application/json" } };
+  const answer = await request("api/logout", options, 5000).catch(() => ({}));
+  logOutFailed = !answer.ok;
+  if (answer.ok) location.reload();
+}
+
+// A browser keeps a host's cookie from other hosts. The link itself holds no ticket, since it may
+// be copied or shown on a wall.
+export function OtherConsole({ name, url }) {
+  function go(event) {
+    if (!session.ticket) return;
+    event.preventDefault();
+    location.assign(`${url}login?${new URLSearchParams({ ticket: session.ticket })}${location.hash}`);
+  }
+  return html` <a href=${url + location.hash} onClick=${go}>Try ${name}</a>`;
 }
 
 export const Rank = () =>
@@ -35,5 +51,7 @@ export const Rank = () =>
   html`<span id="rank" class="muted">${session.rank}</span><button id="log-out" onClick=${logOut}>Log out</button>`;
 
 export const LoggedOut = () =>
-  session.advice &&
-  html`<p id="logged-out" class="banner" role="alert">This page's login has expired or ended. ${session.advice}</p>`;
+  session.advice
+    ? html`<p id="logged-out" class="banner" role="alert">This page's login has expired or ended. ${session.advice}</p>`
+    : logOutFailed &&
+      html`<p id="still-logged-in" class="banner" role="alert">You are still logged in: this control node did not answer. Try again, or log out on another.</p>`;
