@@ -33,5 +33,6 @@ Models found these too (known issues 3.58 and 3.59), and the last by reading. Th
 | MOTOR/10 read as MOTOR/1 | Names wrapped anywhere | They wrap after `/` or `_`, and not before a number |
 | Log out did nothing in a network cut | Nobody caught the error | The page says that it is still logged in |
 | An expired login lost its live view in a pause, and the page blamed the node | It closed its socket to open a new one, which was refused | It keeps the old one until a new one is open. If that breaks, it asks for a login, since an expired ticket must open nothing |
+| With that fix alone, 2 of 10 such views still stayed silent | The watches ended as the console woke, with the viewer's question unanswered. A new socket had hidden that | They run while any viewer waits |
 | After its own pause, the console said that a device server "did not answer in time" | A read's time ran on. Subscriptions were not affected | Such a read is made again (`test_console_pause.py`) |
 | The link to another control node led to "To log in" | A cookie belongs to one host | A click takes the ticket along. So the page's own script can now read it |

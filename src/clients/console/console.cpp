@@ -79,12 +79,12 @@ class Clock {
 // Notices that this process has stood still.
 class Pauses {
  public:
-  [[noreturn]] void watch() {
-    for (;; std::this_thread::sleep_for(kShortest / 2)) {
-      const Instant now = devices::boot_clock();
-      if (now - awake_at_.load() > kShortest) woke_at_ = now;
-      awake_at_ = now;
-    }
+  static constexpr Duration kTickEvery = 500ms;
+
+  void tick() {
+    const Instant now = devices::boot_clock();
+    if (now - awake_at_.load() > kShortest) woke_at_ = now;
+    awake_at_ = now;
   }
 
   [[nodiscard]] bool any_since(Instant then) const {
@@ -92,7 +92,7 @@ class Pauses {
   }
 
  private:
-  static constexpr Duration kShortest = 1s;
+  static constexpr Duration kShortest = 2 * kTickEvery;
 
   std::atomic<Instant> awake_at_ = devices::boot_clock();
   std::atomic<Instant> woke_at_{};
@@ -228,14 +228,28 @@ class Console {
     respond({.dialogue = logins_ ? logins_->until_log_out(request, viewer()) : viewer()});
   }
 
-  [[noreturn]] void stay() { pauses_.watch(); }
+  [[noreturn]] void stay() {
+    for (;; std::this_thread::sleep_for(Pauses::kTickEvery)) {
+      pauses_.tick();
+      // A pause can end the watches while a viewer waits, who will not ask again until answered.
+      if (unanswered_ != 0) want_news();
+    }
+  }
 
  private:
+  void want_news() {
+    hall_.want();
+    devices_.want();
+  }
+
   http::Dialogue viewer() {
     return [this, dialogue = bulletin_.new_viewer()](http::Answer answer) {
-      hall_.want();
-      devices_.want();
-      dialogue(std::move(answer));
+      want_news();
+      ++unanswered_;
+      dialogue([this, answer = std::move(answer)](http::Message message) {
+        --unanswered_;
+        answer(std::move(message));
+      });
     };
   }
 
@@ -314,6 +328,7 @@ class Console {
   std::vector<std::string> names_;
   const Clock clock_;
   Pauses pauses_;
+  std::atomic<unsigned> unanswered_ = 0;  // Viewers.
   FirstAnswers first_answers_;
   Bulletin bulletin_;
   RecentFrames frames_{config_, bulletin_};
