@@ -6,7 +6,11 @@ import device_halls
 import pytest
 from device_halls import await_value, events_until, trainline
 
+from devices.test_device_claims import SERVER, TABLE
+from devices.test_lost_claims import await_end_of_stand_ins, lose_control_disks
 from devices.test_python_devices import table
+from trainline_check.rig import faults
+from trainline_check.rig.waiting import wait_for
 
 
 class StillOpen(Exception):
@@ -58,3 +62,30 @@ def test_a_restore_writes_values_that_are_rounded_at_most_twice(rig):
         assert devices["A"].position == devices["B"].position == 3
     if writes.count("A") > 2:
         raise StillOpen
+
+
+@known
+def test_a_device_that_was_not_configured_as_the_control_disks_were_lost_keeps_its_server(rig):
+    other = "device-server-1"
+    own = f'[[devices]]\nname = "OWN"\nclass = "motor"\nserver = "{other}"\n'
+    motor = f'{TABLE}\nserver = "{SERVER}"\n'
+    spec = rig.spec(extra_toml=own + motor, hall_keys={"device_servers": 2})
+    hall = rig.configure(spec, apart=[SERVER])
+    hall.start()
+    hall.revive(SERVER, other)
+    config = hall.cli.config
+    whole = config.read_text()
+    with faults.paused(hall, SERVER):
+        config.write_text(whole.replace(motor, ""))
+        lose_control_disks(hall)
+        await_end_of_stand_ins(hall)
+        config.write_text(whole.replace(motor, motor.replace(SERVER, other)))
+        hall.cli("reload")
+
+        def refuses():
+            status = hall.cli.status()[other]
+            if status.get("devices") == 2:
+                raise StillOpen
+            return "may still drive" in str(status)
+
+        wait_for("it to take the device or refuse it", refuses, 60)
