@@ -44,6 +44,20 @@ def test_a_pixel_that_does_not_switch_is_masked_in_its_cell_until_it_does(rig):
     assert agipd.known().all()
 
 
+@pytest.mark.parametrize("signals", [(5000, 7000, 9000), (5000, 5200, 5420)])
+def test_a_pixel_that_overshoots_in_the_dark_run_of_stage_1_counts_only_stage_0(rig, signals):
+    agipd = Agipd(rig)
+    agipd.signals = signals
+    overshoots = np.zeros(TRAIN, bool)
+    overshoots[0, :, :, 4] = True
+    agipd.dark(0)
+    assert agipd.dark(1, np.where(overshoots, 2, 1))["in_use"]
+    assert np.array_equal(agipd.known(), STAGE == 0)
+    assert agipd.dark(2)["in_use"]
+    assert np.array_equal(agipd.known(), ~overshoots | (STAGE == 0))
+    assert agipd.dark(1)["in_use"] and agipd.known().all()
+
+
 def test_a_dark_run_that_was_not_held_in_its_stage_is_not_used(rig):
     agipd = Agipd(rig)
     for stage in (0, 2):

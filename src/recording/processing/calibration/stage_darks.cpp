@@ -22,9 +22,6 @@ namespace {
 constexpr float kUnknown = std::numeric_limits<float>::quiet_NaN();
 constexpr std::size_t kMostDarkBytes = 1'500'000'000;
 constexpr std::size_t kMostStageDarkTrains = 1500;
-// Until the next stage has had its dark run, a gain signal this far above a stage's level has left
-// that stage.
-constexpr int kGuessedStep = 300;
 // A cell's frames in one mode and stage are strays if they are fewer than this, and the run has so
 // many times more of others.
 constexpr std::size_t kEnoughFrames = 8;

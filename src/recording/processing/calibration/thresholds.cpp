@@ -18,6 +18,42 @@ int step_above(const StageConstants& constants, unsigned cell, unsigned below, s
   return constants.level.at(cell, below + 1)[pixel] - constants.level.at(cell, below)[pixel];
 }
 
+std::vector<std::uint16_t> without_refuted(const StageConstants& constants, unsigned cell,
+                                           unsigned below) {
+  const std::span given = constants.threshold.at(cell, below);
+  std::vector<std::uint16_t> in_force(given.begin(), given.end());
+  if (!constants.level.covers(cell) ||
+      constants.threshold_origin(cell, below) != ThresholdOrigin::imported) {
+    return in_force;
+  }
+  for (const unsigned stage : {below, below + 1}) {
+    const LevelOrigin origin = constants.level_origin.at(cell, stage).front();
+    if (origin.is_superseded && !origin.gave_pedestals) continue;  // Nothing in use rests on them.
+    const std::span level = constants.level.at(cell, stage);
+    const std::span least_step = constants.least_step.at(cell, stage);
+    for (std::size_t i = 0; i < given.size(); ++i) {
+      if (level[i] == 0 || given[i] == kBadThreshold) continue;
+      const int room = stage == below ? given[i] - level[i] : level[i] - given[i];
+      if (2 * room < least_step[i]) in_force[i] = no_threshold_above(below);
+    }
+  }
+  return in_force;
+}
+
+// A pixel whose level of stage 1 is not known to lie below stage 2 may have been in that stage, and
+// its real stage 1 may then lie midway.
+void lower_where_unconfirmed(const StageConstants& constants, unsigned cell,
+                             std::span<std::uint16_t> lower) {
+  const std::vector<std::uint16_t> upper = without_refuted(constants, cell, 1);
+  const bool knows_upper = constants.knows_threshold(cell, 1);
+  for (std::size_t i = 0; i < lower.size(); ++i) {
+    if (lower[i] == kBadThreshold || (knows_upper && upper[i] != kNoThreshold)) continue;
+    const int room = std::max(std::min(step_above(constants, cell, 0, i) / 4, kGuessedStep),
+                              constants.least_step.at(cell, 0)[i] / 2);
+    lower[i] = std::min<int>(lower[i], constants.level.at(cell, 0)[i] + room);
+  }
+}
+
 }  // namespace
 
 std::uint16_t least_step_for(float noise) {
@@ -43,22 +79,9 @@ void measure_thresholds(StageConstants& constants, unsigned cell, unsigned below
 
 std::vector<std::uint16_t> thresholds_in_force(const StageConstants& constants, unsigned cell,
                                                unsigned below) {
-  const std::span given = constants.threshold.at(cell, below);
-  std::vector<std::uint16_t> in_force(given.begin(), given.end());
-  if (!constants.level.covers(cell) ||
-      constants.threshold_origin(cell, below) != ThresholdOrigin::imported) {
-    return in_force;
-  }
-  for (const unsigned stage : {below, below + 1}) {
-    const LevelOrigin origin = constants.level_origin.at(cell, stage).front();
-    if (origin.is_superseded && !origin.gave_pedestals) continue;  // Nothing in use rests on them.
-    const std::span level = constants.level.at(cell, stage);
-    const std::span least_step = constants.least_step.at(cell, stage);
-    for (std::size_t i = 0; i < given.size(); ++i) {
-      if (level[i] == 0 || given[i] == kBadThreshold) continue;
-      const int room = stage == below ? given[i] - level[i] : level[i] - given[i];
-      if (2 * room < least_step[i]) in_force[i] = no_threshold_above(below);
-    }
+  std::vector<std::uint16_t> in_force = without_refuted(constants, cell, below);
+  if (below == 0 && constants.threshold_origin(cell, 0) == ThresholdOrigin::measured) {
+    lower_where_unconfirmed(constants, cell, in_force);
   }
   return in_force;
 }

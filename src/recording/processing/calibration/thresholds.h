@@ -9,6 +9,9 @@
 // clear of it. That is worked out from what each dark run measured, so their order cannot matter.
 namespace trainline {
 
+// While the next stage's level is not known, a gain signal this far above a stage's has left it.
+inline constexpr int kGuessedStep = 300;
+
 // How far a level with this RMS must be from that of another stage.
 std::uint16_t least_step_for(float noise);
 // Whether the level of the next stage is far enough above that of `below`, for the RMS of both.
@@ -16,6 +19,7 @@ bool are_apart(const StageConstants& constants, unsigned cell, unsigned below, s
 // Puts them midway between the levels.
 void measure_thresholds(StageConstants& constants, unsigned cell, unsigned below);
 // The thresholds above a stage, without the imported ones that a dark run in use speaks against.
+// A measured lower one lies close above stage 0 unless the upper one bears out stage 1's level.
 std::vector<std::uint16_t> thresholds_in_force(const StageConstants& constants, unsigned cell,
                                                unsigned below);
 // For the levels of a cell whose thresholds have just been imported.
