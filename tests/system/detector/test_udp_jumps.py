@@ -1,5 +1,6 @@
 """A jump of the train IDs ends the run or costs only the IDs in between, whoever is away."""
 
+import science
 from tagged_detector import FIRST, TaggedDetector, misplaced
 
 from trainline_check.rig import faults
@@ -97,3 +98,21 @@ def test_a_jump_ahead_costs_no_train_that_came_though_the_buffer_lasts_for_only_
     await_trigger(detector, since + 2)
     detector.hall.cli("run", "stop").ok()
     assert {(FIRST + since + 5, 0), (FIRST + since + 6, 0)} <= detector.stored(run).keys()
+
+
+def test_a_tuning_after_a_jump_back_leaves_the_earlier_trains_alone(rig):
+    detector = TaggedDetector(rig, buffer_s=60)
+    hall, run = detector.hall, detector.start_run()
+    detector.await_saved(run)
+
+    def shown():
+        return hall.cli("run", "show", run["run"]).one()
+
+    with faults.paused(hall, *hall.spec.nodes("builder")):
+        jump(detector, -1000, lead=20)
+        wait_for("the run to end", lambda: shown()["end_cause"] == "train_ids_jumped")
+        hall.cli("tune", "--hit", 50)
+    hall.cli("run", "wait", run["run"]).ok()
+    hall.cli("fetch", run["run"], folder := rig.folder / "fetched").ok()
+    assert 50 not in science.result(science.RunDirectory(folder), "hitPercent")
+    assert hall.cli("tune").one()["hit_percent"] == 50

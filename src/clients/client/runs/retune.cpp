@@ -71,6 +71,10 @@ class Retuning {
       deadline_.enforce();
       return false;
     }
+    if (!proposer_.has_begun() && is_ahead_of_its_end(catalog, *now)) {
+      deadline_.enforce();
+      return false;
+    }
     // A proposal is replaced only once the catalog can no longer accept it.
     if (!proposer_.has_begun() || catalog.newest_tuning().revision >= made_.revision ||
         made_.from < catalog.retunable_from(horizon_)) {
@@ -95,17 +99,41 @@ class Retuning {
     return true;
   }
 
+  [[nodiscard]] Beat present_beat() const {
+    return session_.config().detector.beat.from(session_.mirror().newest_train());
+  }
+
+  // The IDs have gone back, and the hall has yet to say where that ends the run.
+  [[nodiscard]] bool is_ahead_of_its_end(const Catalog& catalog, WallTime now) const {
+    const TrainId soon = present_beat().train_at(now + kNotice);
+    return std::ranges::any_of(catalog.open_runs(), [&](RunId id) {
+      const Run& run = *catalog.find(id);
+      return run.settings.has_own_ids() && run.end_cause == EndCause::none &&
+             run.tally.total() != 0 && run.newest_decided > soon;
+    });
+  }
+
+  // All trains of such runs have come, whatever their IDs.
+  static TrainId last_before_jump(const Catalog& catalog) {
+    TrainId last{};
+    for (const RunId id : catalog.open_runs()) {
+      const Run& run = *catalog.find(id);
+      if (run.end_cause == EndCause::ids_jumped) last = std::max(last, run.last.value_or(last));
+    }
+    return last;
+  }
+
   void draft(const Catalog& catalog, WallTime now) {
     const DetectorConfig& detector = session_.config().detector;
-    const Beat beat = detector.beat.from(session_.mirror().newest_train());
+    const Beat beat = present_beat();
     drafted_at_ = beat.train_at(now);
     horizon_ = tuning_horizon(beat, drafted_at_);
     const bool is_filtering = std::ranges::any_of(catalog.open_runs(), [&](RunId run) {
       return catalog.find(run)->settings.keep != Keep::all;
     });
     const TrainId passed = is_filtering ? beat.train_at(now + kSafeNotice) : drafted_at_;
-    const TrainId earliest =
-        beat.train_from(std::max(catalog.retunable_from(horizon_), passed + 1));
+    const TrainId earliest = beat.train_from(
+        std::max({catalog.retunable_from(horizon_), passed + 1, last_before_jump(catalog) + 1}));
     made_ = catalog.newest_tuning();
     apply(request_, detector, made_);
     ++made_.revision;
