@@ -11,3 +11,5 @@
 **Wrong guess.** The lower median only moves the bug to IDs that are too low.
 
 **Cost.** None.
+
+**A hole in the fix** (known issue 2.100). "Just leapt" meant fewer landmarks, and after 2 s both have eight. A small offset was covered because builders found it out of step, but one of 300 for 4.5 s cost the source its trains. A module now also reports its first landmark since it began anew, and the half with the older one is followed. The same test has that case.

@@ -14,4 +14,4 @@
 
 **Cost.** A module's delay of about a period or more that lasts for several trains is taken for a missed trigger, unless `arrival_tolerance_s` covers it: 120 ms for five trains at 10 Hz costs it about seven. Until it catches up, the two look the same.
 
-**Left.** A counter that began elsewhere, a long burst, and a short one with no cells still shift later trains (`test_known_counters.py` has the long burst). A missed trigger is unseen while triggers come faster than `train_rate_hz` or 175 Hz, or within `arrival_tolerance_s`.
+**Left.** What this left open, and its cost, are dealt with in [shifted bursts](shifted-bursts-with-no-timestamps.md) and [lags](lags-and-missed-triggers.md).

@@ -9,6 +9,7 @@ namespace trainline {
 namespace {
 
 constexpr double kWander = 0.01;  // Of `clock_tolerance`: how far a clock's rate may change.
+constexpr Duration kArrivalJitter = 5ms;
 
 Duration scaled(Duration time, double by) { return from_seconds(to_seconds(time) * by); }
 
@@ -216,13 +217,15 @@ class Walk {
       return false;
     }
     const Duration later = leg.own.end->arrived - leg.other.end->arrived;
-    const Duration nearly_a_trigger = detector_.beat.period * 7 / 8;
+    const Duration pace = std::max(leg.own.end->pace, leg.other.end->pace);
+    const Duration nearly_a_trigger = pace * 7 / 8;
     // At such a rate, arrivals usually differ by more than a trigger.
-    if (!detector_.arrival_tolerance && nearly_a_trigger < detector_.arrivals_within())
+    if (!detector_.arrival_tolerance && nearly_a_trigger < kArrivalJitter) return false;
+    if (abs(later) <= std::max(nearly_a_trigger, detector_.arrival_tolerance.value_or(0ns))) {
       return false;
-    if (abs(later) <= std::max(nearly_a_trigger, detector_.arrivals_within())) return false;
+    }
     const Duration gain = leg.other.end->pace - leg.own.end->pace;
-    if ((later > 0ns ? gain : -gain) > detector_.beat.period / 8) return false;
+    if ((later > 0ns ? gain : -gain) > pace / 8) return false;
     proof_.has_witness = false;
     proof_.blame = later;
     return true;

@@ -2,20 +2,10 @@
 
 #include <algorithm>
 
-#include "frontend/train_history.h"
-
 namespace trainline {
 namespace {
 
-constexpr Duration kUsualJitter = 5ms;
 constexpr Duration kLongestWait = 250ms;
-
-// With only a counter, a late train may follow a missed trigger, and just the next one can tell.
-Duration patience_of(const DetectorConfig& detector, std::size_t late_trains) {
-  const Duration usual = std::min(kLongestWait, detector.buffer / 8);
-  const Duration for_next = std::min(detector.beat.period * 5 / 4, detector.buffer / 3);
-  return detector.trust_frame_counter && late_trains == 1 ? std::max(usual, for_next) : usual;
-}
 
 }  // namespace
 
@@ -25,12 +15,13 @@ void HoldUps::add(PackedTrain train, bool is_break, Instant now) {
   }
   const TrainId before = late_.empty() ? passed_.value_or(train.train) : late_.back().train;
   const bool is_counted =
+      !has_clock_ && !is_break &&
       train.train - before == (train.sighting.lost_before.value_or(0) + 1) * detector_.beat.step;
-  if (has_clock_ || is_break || !is_counted || (late_.empty() && lateness(train) <= slack())) {
+  if (!is_counted || (late_.empty() && lateness(train) <= slack())) {
     release();
-    return pass_on(std::move(train), is_break);
+    return pass_on(std::move(train), is_break, is_counted, now);
   }
-  if (late_.empty()) late_since_ = now;
+  since_.push_back(now);
   late_.push_back(std::move(train));
   if (!has_caught_up()) return;
   // Triggers that have sped up pass the old beat, and do not settle on it.
@@ -44,22 +35,17 @@ void HoldUps::add(PackedTrain train, bool is_break, Instant now) {
 }
 
 void HoldUps::advance(Instant now) {
-  if (late_.empty() || now - late_since_ <= patience_of(detector_, late_.size())) return;
-  // One that has just fallen further behind has a wait of its own.
-  if (detector_.trust_frame_counter && late_.size() > 1 &&
-      lateness(late_.back()) - lateness(late_[late_.size() - 2]) > slack()) {
-    PackedTrain newest = std::move(late_.back());
-    late_.pop_back();
+  if (!late_.empty() && now - since_.front() > std::min(kLongestWait, detector_.buffer / 8)) {
+    const bool was_rush =
+        late_.size() > 1 && late_[1].sighting.arrived - late_[0].sighting.arrived <
+                                detector_.beat.period / kMostSpeedUp;
+    if (was_rush && has_caught_up()) put_on_beat();
     release();
-    return add(std::move(newest), false, now);
   }
-  const bool was_rush = late_.size() > 1 && late_[1].sighting.arrived - late_[0].sighting.arrived <
-                                                detector_.beat.period / kMostSpeedUp;
-  if (was_rush && has_caught_up()) put_on_beat();
-  release();
+  lags_.advance(now);
 }
 
-Duration HoldUps::slack() const { return std::max(detector_.beat.period / 2, kUsualJitter); }
+Duration HoldUps::slack() const { return std::max(detector_.beat.period / 2, kArrivalJitter); }
 
 // The last train of a rush was itself held up, by less than a period.
 bool HoldUps::has_caught_up() const {
@@ -67,10 +53,17 @@ bool HoldUps::has_caught_up() const {
          std::min(std::max(detector_.beat.period, slack()), lateness(late_.front()) - slack());
 }
 
-// What is left of the delay may have been a pause.
+// What is left of the delay may have been a pause, and a longer one if triggers outran the beat.
 void HoldUps::put_on_beat() {
   const Duration left = std::max(lateness(late_.back()), 0ns);
-  for (PackedTrain& it : late_) it.sighting.held_up = std::max(lateness(it) - left, 0ns);
+  const Duration pace = std::min(pace_.of_trains(), detector_.beat.period);
+  for (PackedTrain& it : late_) {
+    const auto after =
+        static_cast<Duration::rep>((late_.back().train - it.train) / detector_.beat.step);
+    const Instant by_pace = late_.back().sighting.arrived - pace * after;
+    it.sighting.held_up =
+        std::max(std::min(lateness(it) - left, it.sighting.arrived - by_pace), 0ns);
+  }
 }
 
 Duration HoldUps::lateness(const PackedTrain& train) const {
@@ -80,17 +73,18 @@ Duration HoldUps::lateness(const PackedTrain& train) const {
 }
 
 void HoldUps::release() {
-  for (std::size_t at = 1; detector_.trust_frame_counter && at < late_.size(); ++at) {
-    if (lateness(late_[at - 1]) - lateness(late_[at]) <= detector_.beat.period / 8) continue;
-    late_[at - 1].sighting.is_catching_up = late_[at].sighting.is_catching_up = true;
+  for (std::size_t at = 0; at < late_.size(); ++at) {
+    pass_on(std::move(late_[at]), false, true, since_[at]);
   }
-  for (PackedTrain& train : std::exchange(late_, {})) pass_on(std::move(train), false);
+  late_.clear();
+  since_.clear();
 }
 
-void HoldUps::pass_on(PackedTrain train, bool is_break) {
+void HoldUps::pass_on(PackedTrain train, bool is_break, bool is_counted, Instant since) {
   passed_ = train.train;
   passed_time_ = train.sighting.arrived - train.sighting.held_up;
-  sink_(std::move(train), is_break);
+  pace_.hear(train.sighting);
+  lags_.add(std::move(train), is_break, is_counted, since);
 }
 
 }  // namespace trainline

@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "frontend/lags.h"
+#include "frontend/pace.h"
 #include "frontend/packing_intake.h"
 
 namespace trainline {
@@ -17,7 +19,7 @@ class HoldUps {
   using Sink = std::function<void(PackedTrain, bool is_break)>;
 
   HoldUps(const DetectorConfig& detector, Sink sink)
-      : detector_(detector), sink_(std::move(sink)) {}
+      : detector_(detector), lags_(detector, std::move(sink)) {}
 
   // The IDs rise, except at a break.
   void add(PackedTrain train, bool is_break, Instant now);
@@ -29,16 +31,17 @@ class HoldUps {
   [[nodiscard]] bool has_caught_up() const;
   void put_on_beat();
   void release();
-  void pass_on(PackedTrain train, bool is_break);
+  void pass_on(PackedTrain train, bool is_break, bool is_counted, Instant since);
 
   const DetectorConfig& detector_;
-  Sink sink_;
+  Lags lags_;
+  Pace pace_{detector_};
   std::optional<Duration> last_stamp_;
   bool has_clock_ = false;
   std::optional<TrainId> passed_;  // The last train that was passed on,
   Instant passed_time_{};          // and its time.
   std::vector<PackedTrain> late_;
-  Instant late_since_{};
+  std::vector<Instant> since_;  // When each of those was added.
 };
 
 }  // namespace trainline

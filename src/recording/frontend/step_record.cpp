@@ -2,14 +2,16 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 #include <utility>
+
+#include "protocol/landmarks.h"
 
 namespace trainline {
 namespace {
 
 constexpr Duration kLandmarkEvery = 250ms;
-constexpr Duration kUsualJitter = 5ms;
-constexpr std::size_t kMostLandmarks = 8;
+constexpr Duration kClockTick = 100ns;
 constexpr std::uint64_t kMostTrainsForOneFault = 2;  // Of a module with the facility's IDs.
 
 }  // namespace
@@ -45,9 +47,12 @@ StepRecord::Entry StepRecord::add(TrainId train, const Sighting& sighting,
     entry.triggered = time_of(entry.triggered, *stamp);
   }
   if (stamp || !last_stamp_) {
+    pace_.hear(sighting);
+    const bool has_only_counter = detector_.trust_frame_counter && !has_clock_;
     history_.add({train, stamp.value_or(0ns), has_clock_, sighting.arrived, entry.triggered,
                   steady_to_hall, sighting.lost_before.value_or(0), sighting.held_up > 0ns,
-                  sighting.is_catching_up});
+                  sighting.is_catching_up, sighting.made_up,
+                  has_only_counter ? std::optional(pace_.of_triggers()) : std::nullopt});
   }
   entry.evidence.history = history_.trains();
   if (stamp && has_clock_) {
@@ -93,8 +98,9 @@ Instant StepRecord::time_of(Instant arrived, Duration stamp) {
   const auto counted_from = [&](const std::optional<Promptest>& it) {
     if (!it) return arrived;
     const Duration since = stamp - it->stamp;
-    const Instant due =
-        it->arrived + since + from_seconds(to_seconds(since) * detector_.clock_tolerance);
+    // The headers' times are rounded down.
+    const Duration drift = from_seconds(to_seconds(since) * detector_.clock_tolerance);
+    const Instant due = it->arrived + since + (since == 0ns ? 0ns : drift + kClockTick);
     return arrived - due > detector_.buffer ? arrived : due;  // Then its clock has stood still.
   };
   auto& [present, earlier] = promptest_;
@@ -113,7 +119,7 @@ Instant StepRecord::time_of(Instant arrived, Duration stamp) {
 bool StepRecord::follow_beat(TrainId train, Instant arrived) {
   const Beat& beat = detector_.beat;
   const double period = to_seconds(beat.period);
-  const double slack = std::max(period / 2, to_seconds(kUsualJitter));
+  const double slack = std::max(period / 2, to_seconds(kArrivalJitter));
   const std::uint64_t trains = (train - beat_train_) / beat.step;
   const double due = period * static_cast<double>(trains);
   const bool fits = std::abs(to_seconds(arrived - beat_arrived_) - due) <= slack;
@@ -131,7 +137,7 @@ void StepRecord::add_landmark(TrainId train, Instant triggered) {
   const Instant due = triggered - beat.period * static_cast<Duration::rep>(past);
   Instant& known = landmarks_.try_emplace(train - past * beat.step, due).first->second;
   known = std::min(known, due);
-  if (landmarks_.size() > kMostLandmarks) landmarks_.erase(landmarks_.begin());
+  if (landmarks_.size() > kMostLandmarks) landmarks_.erase(std::next(landmarks_.begin()));
 }
 
 // Findings come from several builders, so in any order, and some twice.

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "config/detector_config.h"
+#include "frontend/pace.h"
 #include "frontend/train_history.h"
 #include "protocol/messages/evidence.h"
 #include "sources/source.h"
@@ -33,6 +34,7 @@ class StepRecord {
   // When it last began anew.
   [[nodiscard]] Instant new_since() const { return new_since_; }
   // When a few of the latest round IDs were due, by the promptest of the trains that follow each.
+  // See protocol/landmarks.h.
   [[nodiscard]] const std::map<TrainId, Instant>& landmarks() const { return landmarks_; }
 
  private:
@@ -53,6 +55,7 @@ class StepRecord {
   std::optional<TrainId> newest_;
   std::optional<Duration> last_stamp_;
   bool has_clock_ = false;
+  Pace pace_{detector_};
   TrainHistory history_{detector_};
   std::array<std::optional<Promptest>, 2> promptest_;  // The present stretch, and the one before.
   std::map<TrainId, Instant> landmarks_;

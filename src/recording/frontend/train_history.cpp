@@ -6,6 +6,8 @@
 #include <ranges>
 #include <utility>
 
+#include "frontend/pace.h"
+
 namespace trainline {
 namespace {
 
@@ -20,6 +22,12 @@ void TrainHistory::add(const Train& train) {
   Kept kept{{train.id, train.stamp, detector_.beat.period}, train.triggered, train.steady_to_hall};
   if (train.has_clock && !kept_.empty()) follow_clock(train, kept);
   follow_arrivals(train, kept);
+  if (train.pace) kept.past.pace = std::min(*train.pace, detector_.beat.period);
+  if (train.is_catching_up) kept.past.is_settled = false;
+  if (train.made_up) {
+    kept.triggered = train.arrived - *train.made_up;
+    kept.is_rushed = false;
+  }
   if (kept_.size() == 1) kept_[0].past.pace = std::min(kept_[0].past.pace, kept.past.pace);
   kept_.push_back(kept);
   thin_out();
@@ -57,7 +65,7 @@ void TrainHistory::follow_arrivals(const Train& train, Kept& kept) {
   kept.is_rushed = wait < (is_timed ? due / 2 : period / kMostSpeedUp);
   const bool is_prompt = is_timed && abs(train.arrived - last->triggered - due) <= slack;
   kept.past.is_settled = !kept.is_rushed && (is_prompt || abs(wait - due) <= slack);
-  kept.is_rushed = (kept.is_rushed || train.is_catching_up) && !train.is_put_on_beat;
+  kept.is_rushed = (kept.is_rushed && !train.is_put_on_beat) || train.is_catching_up;
   if (is_timed || due >= period / kMostSpeedUp) kept.past.pace = std::min(due, period);
   if (kept.past.is_settled && !is_timed && kept_.size() == 2) kept_[0].past.is_settled = true;
   if (!is_timed || kept_.empty()) return;

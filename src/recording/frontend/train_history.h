@@ -9,9 +9,6 @@
 
 namespace trainline {
 
-// Trains that come over so many times as fast as the beat were held up.
-constexpr int kMostSpeedUp = 8;
-
 // The few trains from which a module's whole rhythm can be told, in runs and between them:
 //
 // - Those on both sides of the latest uneven intervals. A slip is one, so it is remembered until
@@ -27,8 +24,10 @@ class TrainHistory {
     Instant triggered;
     Duration steady_to_hall{};
     std::uint64_t lost_before = 0;
-    bool is_put_on_beat = false;  // It was held up, and `triggered` makes up for that.
-    bool is_catching_up = false;  // It was held up, by a time that may not be known.
+    bool is_put_on_beat = false;      // It was held up, and `triggered` makes up for that.
+    bool is_catching_up = false;      // It was held up, by a time that may not be known.
+    std::optional<Duration> made_up;  // As in Sighting.
+    std::optional<Duration> pace;     // Of the triggers, if only arrivals can show a missed one.
   };
 
   explicit TrainHistory(const DetectorConfig& detector) : detector_(detector) {}

@@ -151,6 +151,11 @@ std::optional<ReadoutFault> find_fault(const DetectorConfig& detector, const Bur
   if (burst.received < expected) {
     return ReadoutFault{Reason::packets_missing, {}, expected - burst.received};
   }
+  if (burst.is_astray) {
+    return ReadoutFault{Reason::wrong_readout,
+                        "sends bursts that do not begin where its frame counter begins a train "
+                        "(start it again from frame number 1)"};
+  }
   if (is_torn(detector, burst, before, after)) {
     return ReadoutFault{Reason::wrong_readout,
                         "gets its next train ID in the middle of a burst (change the delay of its "

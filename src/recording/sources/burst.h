@@ -45,7 +45,8 @@ struct Burst {
   unsigned first_packet = 0;    // Of a frame, on the first port.
   std::uint8_t first_cell = 0;  // Of its first frame.
   bool has_several_cells = false;
-  std::uint64_t misfit = 0;  // As in BurstCutter::Cut.
+  std::uint64_t misfit = 0;  // As in BurstCutter::Cut,
+  bool is_astray = false;    // and so is this.
   // If it began with a frame that the burst before still lacked: the last such frame.
   std::uint64_t owed_through = 0;
 

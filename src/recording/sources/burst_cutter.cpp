@@ -14,13 +14,14 @@ constexpr Duration kLookEvery = 1ms;
 constexpr std::uint64_t kFrameNumbers = 1ULL << 62U;  // So that their differences fit.
 constexpr int kRestOverSpacing = 4;
 constexpr std::int64_t kMostTrainsInBurst = 16;
-// Short trains wear that count down, since the order of the cells may have changed.
-constexpr unsigned kMostTrainsFromCell = 4;
 
 }  // namespace
 
 BurstCutter::BurstCutter(const DetectorConfig& detector, Sink sink)
-    : detector_(detector), length_(detector.shape.frames), sink_(std::move(sink)) {}
+    : detector_(detector),
+      length_(detector.shape.frames),
+      sink_(std::move(sink)),
+      phase_(detector) {}
 
 std::optional<TrainId> BurstCutter::train_from(std::int64_t frame) const {
   if (frame < 1) return std::nullopt;
@@ -54,6 +55,7 @@ void BurstCutter::add(const jungfrau::Header& header, const Packet& packet) {
   if (begins_anew || (follows_silence && moment.frame <= newest_frame_ - length_)) {
     newest_frame_ = 0;
     if (detector_.trust_frame_counter) last_end_ = {1, true, last_end_.is_stop};
+    phase_.forget();
   }
   newest_frame_ = std::max(newest_frame_, moment.frame);
 
@@ -91,31 +93,25 @@ bool BurstCutter::has_no_clock() const {
          (stamp == 0 || held_.size() > 1);
 }
 
-// Of the frames that are held, the next one that is in the same memory cell as the oldest.
-std::optional<std::int64_t> BurstCutter::next_in_first_cell(std::int64_t before) const {
-  for (const auto& [number, frame] : held_ | std::views::drop(1)) {
-    if (number >= before) break;
-    if (frame.moment.cell == held_.begin()->second.moment.cell) return number;
+std::optional<BurstCutter::End> BurstCutter::find_end_with_no_clock(Instant now) {
+  const std::int64_t start = start_of(held_.begin()->first, last_end_.frame);
+  if (held_.rbegin()->first + 1 < start + length_) return std::nullopt;
+  std::vector<BurstPhase::Frame> frames;
+  for (const auto& [number, frame] : held_) {
+    frames.push_back({number, frame.moment.arrived, frame.moment.cell});
+    if (number - start > BurstPhase::kMostTrains * length_) break;
   }
-  return std::nullopt;
-}
-
-std::optional<BurstCutter::End> BurstCutter::find_end_with_no_clock() const {
-  const Moment& first = held_.begin()->second.moment;
-  const std::int64_t counted = start_of(first.frame, last_end_.frame) + length_;
-  if (held_.rbegin()->first + 1 < counted) return std::nullopt;
-  const bool names_cells = std::ranges::any_of(
-      held_ | std::views::values, [&](const Frame& it) { return it.moment.cell != first.cell; });
-  const bool knows_cell = names_cells && trains_from_first_cell_ > 1 && first.cell == first_cell_;
-  return End{knows_cell ? next_in_first_cell(counted).value_or(counted) : counted, true};
+  const std::optional<BurstPhase::End> end = phase_.find_end(frames, start, now);
+  if (!end) return std::nullopt;
+  return End{.frame = end->frame, .is_burst = true, .is_astray = end->is_astray};
 }
 
 // Of the oldest train that is held, once that is known.
-std::optional<BurstCutter::End> BurstCutter::find_end(Instant now) const {
+std::optional<BurstCutter::End> BurstCutter::find_end(Instant now) {
   const Moment& first = held_.begin()->second.moment;
   const std::int64_t counted = start_of(first.frame, 1) + length_;
   if (length_ == 1) return End{counted};
-  if (has_no_clock()) return find_end_with_no_clock();
+  if (has_no_clock()) return find_end_with_no_clock(now);
 
   const Moment* last = &first;
   std::optional<Duration> widest;  // Of the spacings so far, if these frames are a burst.
@@ -176,16 +172,7 @@ void BurstCutter::cut_before(const End& end, Instant now) {
   Cut cut{train_from(std::max(start, end.frame - length_))};
   if (cut.id == train_from(end.frame)) cut.id.reset();
   if (frames > length_ || (lost_none && frames < length_)) cut.misfit = frames;
-
-  const std::uint8_t cell = held_.begin()->second.moment.cell;
-  if (std::exchange(first_cell_, cell) != cell) trains_from_first_cell_ = 0;
-  if (next_in_first_cell(end.frame)) {
-    trains_from_first_cell_ = 0;
-  } else if (frames == length_) {
-    trains_from_first_cell_ = std::min(trains_from_first_cell_ + 1, kMostTrainsFromCell);
-  } else if (trains_from_first_cell_ > 0) {
-    --trains_from_first_cell_;
-  }
+  cut.is_astray = end.is_astray;
 
   last_end_ = end;
   past_.push_front({std::clamp(end.frame - length_, start, first), end.frame, now, cut});

@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "sources/burst_phase.h"
 #include "sources/jungfrau_packet.h"
 
 namespace trainline {
@@ -20,8 +21,7 @@ namespace trainline {
 // filled the period are one burst. That is a train, wherever the counter stands. All other frames
 // are counted off from frame 1. Arrival times only say how long a missing packet is waited for.
 //
-// With no clock, frames are counted off too, but anew from wherever their memory cells show that a
-// burst has begun. Arrivals cannot: stalls within bursts look just like short bursts.
+// With no clock, frames are counted off too, and BurstPhase checks that.
 class BurstCutter {
  public:
   struct Packet {
@@ -32,6 +32,7 @@ class BurstCutter {
   struct Cut {
     std::optional<TrainId> id;  // None for a few frames that the next train leaves no number for.
     std::uint64_t misfit = 0;   // The trigger's frames, if they are not as many as a train has.
+    bool is_astray = false;     // They may be of two triggers.
   };
   using Sink = std::function<void(const Packet&, const Cut&)>;
 
@@ -69,6 +70,7 @@ class BurstCutter {
     std::int64_t frame = 0;  // The one after the train.
     bool is_burst = false;
     bool is_stop = false;
+    bool is_astray = false;
   };
 
   // The train that begins with this frame. The one that begins with frame 1 is train 1.
@@ -77,10 +79,9 @@ class BurstCutter {
   [[nodiscard]] std::int64_t start_of(std::int64_t frame, std::int64_t phase) const;
   [[nodiscard]] std::optional<Duration> spacing_in_burst(const Moment& earlier,
                                                          const Moment& later) const;
-  [[nodiscard]] std::optional<End> find_end(Instant now) const;
+  [[nodiscard]] std::optional<End> find_end(Instant now);
   [[nodiscard]] bool has_no_clock() const;
-  [[nodiscard]] std::optional<End> find_end_with_no_clock() const;
-  [[nodiscard]] std::optional<std::int64_t> next_in_first_cell(std::int64_t before) const;
+  [[nodiscard]] std::optional<End> find_end_with_no_clock(Instant now);
   [[nodiscard]] End end_of_burst(const Moment& first, const Moment& last, const Moment& next) const;
   void cut_before(const End& end, Instant now);
 
@@ -94,9 +95,7 @@ class BurstCutter {
   std::map<std::int64_t, Frame> held_;  // By number.
   Instant held_since_{};
   std::int64_t newest_frame_ = 0;
-  // So many whole trains had this cell in their first frame, and in no other.
-  std::uint8_t first_cell_ = 0;
-  unsigned trains_from_first_cell_ = 0;
+  BurstPhase phase_;
   std::deque<Past> past_;  // The last few, for packets that come late. Newest first.
 };
 

@@ -95,6 +95,7 @@ void PacketSorter::sort(const BurstCutter::Packet& packet, const BurstCutter::Cu
   Open& train = open(*cut.id, header, port, arrived);
   Burst& burst = train.burst;
   burst.misfit = std::max(burst.misfit, cut.misfit);
+  burst.is_astray |= cut.is_astray;
   if (port == 0) follow_numbering(train, header.packet);
   const std::optional<unsigned> place = note(burst, header, port, arrived);
   if (!place) {
@@ -432,7 +433,8 @@ void PacketSorter::close(Open train) {
     if (it == train.frames.begin()) continue;
     burst.spacings = burst.spacings.with(it->second.stamp - std::prev(it)->second.stamp);
   }
-  Train result{.id = burst.id, .sighting = {.arrived = burst.began}};
+  Train result{.id = burst.id,
+               .sighting = {.arrived = burst.began, .spread = burst.heard - burst.began}};
   result.fault = follow_length(burst) ? fault_of(burst) : ReadoutFault{Reason::wrong_readout};
   if (result.fault && !is_plausible(burst)) {
     counts_.foreign += burst.received;

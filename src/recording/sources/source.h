@@ -36,13 +36,15 @@ struct Sighting {
   Instant arrived{};
   WallTime arrived_by_wall{};
   FrameHeader header;
-  Duration span{};  // From its first frame to its last, by the module's clock.
+  Duration span{};    // From its first frame to its last, by the module's clock.
+  Duration spread{};  // From its first data to its last, as they came.
   // By the module's own count, so many trains were lost between the last one and this.
   std::optional<std::uint64_t> lost_before;
-  bool follows_stop = false;       // It was a stop of the detector that skipped those numbers.
-  Duration held_up{};              // The front-end works this out, if there are no timestamps.
-  bool is_catching_up = false;     // Likewise: it was late, and the next trains were less so.
-  bool is_id_unconfirmed = false;  // And this, which is as in Evidence.
+  bool follows_stop = false;        // It was a stop of the detector that skipped those numbers.
+  Duration held_up{};               // The front-end works this out, if there are no timestamps.
+  bool is_catching_up = false;      // Likewise: it was late, and the next trains were less so.
+  std::optional<Duration> made_up;  // Likewise: how much of its lateness did not last.
+  bool is_id_unconfirmed = false;   // And this, which is as in Evidence.
 };
 
 // The front-end's side. Any thread may call it, but only one at a time.

@@ -47,6 +47,15 @@ def test_a_short_burst_shifts_no_later_train(rig):
     assert whole(short - 1) in stored and whole(short + 1) in stored
 
 
+def test_a_long_burst_shifts_no_later_train(rig):
+    detector = TaggedDetector(rig, keys=TRUSTED, has_stamps=False)
+    run = detector.start_run()
+    long = len(detector.sent_at) + 10
+    detector.frames = lambda trigger: 5 if trigger == long else 4
+    stored = list(stored_after(detector, run, long + 15).values())
+    assert stored and all(tags == whole(tags[0][0]) for tags in stored)
+
+
 def test_a_module_that_misses_a_trigger_is_left_out(rig):
     detector = TaggedDetector(rig, 3, rate_hz=2, keys=TRUSTED, has_stamps=False)
     run = detector.start_run()

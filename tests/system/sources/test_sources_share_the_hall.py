@@ -8,6 +8,7 @@ import time
 from contextlib import suppress
 
 import numpy as np
+import pytest
 from catalog.small_halls import happens
 from device_halls import BUILD, trainline
 from storage.test_full_disks import MB, on_small_disks
@@ -80,7 +81,10 @@ def test_the_recording_time_left_counts_the_sources(rig):
     started.ok()
 
 
-def test_a_few_wrong_ids_of_one_module_cost_a_source_nothing(rig):
+@pytest.mark.parametrize(
+    ("off_by", "spans"), [(8, [(20, 25), (45, 50), (70, 75)]), (300, [(20, 65)])]
+)
+def test_a_few_wrong_ids_of_one_module_cost_a_source_nothing(rig, off_by, spans):
     detector = TaggedDetector(rig, modules=2)
     with detector.hall.cli.config.open("a") as config:
         config.write(camera(1).replace("600", "6"))
@@ -88,8 +92,8 @@ def test_a_few_wrong_ids_of_one_module_cost_a_source_nothing(rig):
     source = connection.source(CAMERA)
     run = connection.run(detector.start_run("--trains", 100)["run"])
     first = run.first_train - FIRST
-    wrong = [first + begin + step for begin in (20, 45, 70) for step in range(5)]
-    detector.id_of = lambda trigger, module: FIRST + trigger + 8 * module * (trigger in wrong)
+    wrong = [first + step for span in spans for step in range(*span)]
+    detector.id_of = lambda trigger, module: FIRST + trigger + off_by * module * (trigger in wrong)
     for trigger in range(first, first + 100):
         while len(detector.sent_at) <= trigger + 3:
             time.sleep(0.01)

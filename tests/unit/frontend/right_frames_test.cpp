@@ -2,6 +2,7 @@
 // labelled.
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -71,7 +72,7 @@ class Script {
     }
     counter += frames;
     ++id;
-    time += setting_.period;
+    time += interval.value_or(setting_.period);
   }
 
   void trains(std::int64_t count) {
@@ -85,6 +86,7 @@ class Script {
       const std::string which = fmt::format("trigger {} of module {}", trigger, module);
       std::vector<PacketHall::Tag> sent;
       for (unsigned at = 0; at < triggers_[trigger].frames; ++at) sent.push_back({trigger, at});
+      if (may_cut_long_bursts && sent.size() > frames.size()) sent.resize(frames.size());
       ASSERT_TRUE(frames == sent) << which << " is cut or mixed";
       ASSERT_TRUE(!setting_.has_feed || module == may_keep_old_ids ||
                   raw(train) == triggers_[trigger].id)
@@ -103,6 +105,8 @@ class Script {
   Duration held_from{};  // All packets of this time come at its end.
   Duration held_until{};
   std::optional<unsigned> may_keep_old_ids;  // A module, for trains that have no other.
+  std::optional<Duration> interval;          // Of the triggers, if it is not the period.
+  bool may_cut_long_bursts = false;
 
  private:
   struct Trigger {
@@ -712,6 +716,213 @@ TEST(RightFrames, WithNoTimestampsAModuleThatMissesATriggerIsOutOfStep) {
         script.held_from = script.time;
         script.held_until = script.time + 3 * period / 2;
         script.trains(30);
+        script.check();
+      }
+    }
+  }
+}
+
+TEST(RightFrames, WithNoTimestampsCellsShowBurstsOfAnyOtherLength) {
+  for (const Duration period : {1000ms, 100ms, 10ms, 1ms}) {
+    for (const unsigned whole_before : {0, 1, 10}) {
+      for (const std::vector<unsigned>& bursts :
+           {std::vector{5U}, {7U}, {8U}, {16U}, {5U, 3U}, std::vector(9, 3U), std::vector(7, 2U)}) {
+        SCOPED_TRACE(fmt::format("{} ms, {} whole, bursts {}", period / 1ms, whole_before,
+                                 testing::PrintToString(bursts)));
+        Script script({2, 4, period, false});
+        script.trains(whole_before);
+        for (const unsigned frames : bursts) script.trigger(frames);
+        script.trains(30);
+        script.check();
+      }
+    }
+  }
+}
+
+TEST(RightFrames, WithNoTimestampsCellsShowOddBurstsAmongLostFrames) {
+  for (unsigned seed = 0; seed < 2000 && !HasFailure(); ++seed) {
+    std::mt19937 random(seed);
+    const unsigned frames = std::array{2U, 3U, 4U, 7U, 16U}.at(random() % 5);
+    Script script({1, frames, std::array{1000ms, 100ms, 10ms}.at(random() % 3), false});
+    std::string story = fmt::format("seed {}, {} frames:", seed, frames);
+    script.may_cut_long_bursts = true;
+    script.trains(10);
+    for (unsigned left = 1 + random() % 10; left > 0; --left) {
+      const unsigned sent = random() % 2 == 0 ? frames : 1 + random() % std::min(frames + 2, 16U);
+      script.quirks[0] = {.may_lack = true};
+      if (random() % 3 == 0) script.quirks[0].lost_frame = random() % 2 * (random() % sent);
+      story += fmt::format(" {}-{}", sent, script.quirks[0].lost_frame.value_or(99));
+      script.trigger(sent);
+    }
+    script.quirks[0] = {.may_lack = true};
+    script.trains(3);
+    script.quirks[0] = {};
+    script.trains(40);
+    SCOPED_TRACE(story);
+    script.check();
+  }
+}
+
+TEST(RightFrames, WithNoTimestampsCellsShowARowOfSingleFrames) {
+  Script script({.modules = 1, .has_feed = false});
+  script.trains(10);
+  for (int burst = 0; burst < 9; ++burst) script.trigger(1);
+  script.trains(10);
+  script.check();
+}
+
+TEST(RightFrames, WithNoTimestampsCellsAndRestsShowWhereACounterBegan) {
+  for (const Duration period : {1000ms, 100ms, 10ms, 1ms}) {
+    for (const unsigned offset : {1, 2, 3}) {
+      SCOPED_TRACE(fmt::format("{} ms, offset {}", period / 1ms, offset));
+      Script script({2, 4, period, false});
+      script.counter += 400 + offset;
+      script.quirks = {{.may_lack = true}, {.may_lack = true}};
+      script.trains(2);
+      script.quirks = {{}, {}};
+      script.trains(200);
+      script.check();
+    }
+  }
+}
+
+TEST(RightFrames, WithNeitherTimestampsNorCellsShiftedBurstsAreNotStoredUntilTheCountIsRight) {
+  for (const Duration period : {1000ms, 100ms, 10ms, 1ms}) {
+    for (const unsigned odd : {1, 2, 3, 5, 6, 7}) {
+      for (const int shifted : {1, 2, 5, 200}) {
+        SCOPED_TRACE(fmt::format("{} ms, {} frames, {} shifted", period / 1ms, odd, shifted));
+        Script script({.modules = 1, .period = period, .has_feed = false, .names_cells = false});
+        script.may_cut_long_bursts = true;
+        script.trains(10);
+        script.trigger(odd);
+        script.quirks[0].may_lack = true;
+        script.trains(shifted);
+        script.time += 3s;
+        script.counter = 4001;
+        script.quirks[0] = {};
+        script.trains(10);
+        script.check();
+      }
+    }
+  }
+}
+
+TEST(RightFrames, WithNeitherTimestampsNorCellsBurstsThatAddUpToTrainsAreNotStored) {
+  for (const Duration period : {100ms, 10ms, 1ms}) {
+    for (const std::vector<unsigned>& bursts :
+         {std::vector{2U, 2U}, {3U, 1U}, {3U, 4U, 1U}, {1U, 4U, 4U, 4U, 3U}, {5U, 3U}}) {
+      SCOPED_TRACE(fmt::format("{} ms, bursts {}", period / 1ms, testing::PrintToString(bursts)));
+      Script script({.modules = 1, .period = period, .has_feed = false, .names_cells = false});
+      script.may_cut_long_bursts = true;
+      script.trains(10);
+      script.quirks[0].may_lack = true;
+      for (const unsigned frames : bursts) script.trigger(frames);
+      script.quirks[0] = {};
+      script.trains(30);
+      script.check();
+    }
+  }
+}
+
+TEST(RightFrames, WithNeitherTimestampsNorCellsACounterThatBeganElsewhereMixesNoTriggers) {
+  for (const Duration period : {1000ms, 100ms, 10ms, 1ms}) {
+    for (const unsigned offset : {1, 2, 3}) {
+      SCOPED_TRACE(fmt::format("{} ms, offset {}", period / 1ms, offset));
+      Script script({.modules = 1, .period = period, .has_feed = false, .names_cells = false});
+      script.counter += offset;
+      script.quirks[0].may_lack = true;
+      script.trains(100);
+      script.held_from = script.time;
+      script.held_until = script.time + 5 * period;
+      script.trains(100);
+      script.check();
+    }
+  }
+}
+
+void miss_a_trigger(Script& script, std::int64_t frames) {
+  script.quirks[0] = {.may_lack = true, .is_deaf = true};
+  script.trains(1);
+  script.quirks[0] = {.counter_offset = -frames, .may_lack = true};
+}
+
+TEST(RightFrames, WithNoTimestampsAMissedTriggerIsSeenWhileTriggersComeFasterThanConfigured) {
+  for (const unsigned modules : {2, 3}) {
+    for (const Duration interval : {150ms, 300ms, 600ms, 850ms}) {
+      SCOPED_TRACE(fmt::format("{} modules, {} ms", modules, interval / 1ms));
+      Script script({modules, 4, 1000ms, false});
+      script.trains(10);
+      script.interval = interval;
+      script.trains(4);
+      miss_a_trigger(script, 4);
+      script.trains(20);
+      script.check();
+    }
+  }
+}
+
+// How many trains have a module that has missed a trigger at 1 kHz.
+std::ptrdiff_t mixed_at_a_kilohertz(std::optional<Duration> tolerance) {
+  Script script({2, 1, 1ms, false});
+  if (tolerance) script.hall.tolerate_arrivals(*tolerance);
+  script.trains(20);
+  miss_a_trigger(script, 1);
+  script.trains(100);
+  return std::ranges::count_if(script.hall.run(), [](const PacketHall::Stored& it) {
+    return it.frames[0].trigger + 1 != raw(it.id);
+  });
+}
+
+TEST(RightFrames, WithNoTimestampsAMissedTriggerIsSeenAtAHighRateIfArrivalsAreSaidToBeSharp) {
+  EXPECT_EQ(mixed_at_a_kilohertz(500us), 0);
+}
+
+// Known issue 1.27.
+TEST(RightFrames, WithNoTimestampsAMissedTriggerIsSeenAtAHighRate) {
+  const std::ptrdiff_t mixed = mixed_at_a_kilohertz(std::nullopt);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mixed, 0), "mixed");
+}
+
+TEST(RightFrames, WithNoTimestampsAMissedTriggerIsSeenInAHoldUp) {
+  for (const Duration hold_up : {150ms, 330ms, 590ms}) {
+    SCOPED_TRACE(hold_up / 1ms);
+    Script script({.modules = 3, .has_feed = false});
+    script.trains(20);
+    script.held_from = script.time;
+    script.held_until = script.time + hold_up;
+    miss_a_trigger(script, 4);
+    script.trains(30);
+    script.check();
+  }
+}
+
+TEST(RightFrames, WithNoTimestampsAMissedTriggerIsSeenIfEachFrameHasItsOwn) {
+  PacketHall hall(2, 4, 100ms, with_neither);
+  for (std::uint16_t module = 0; module < 2; ++module) {
+    for (unsigned trigger = 0, frame = 1; trigger < 200; ++trigger) {
+      if (module == 1 && trigger == 80) continue;
+      hall.send(1s + 25ms * trigger, {.frame = frame++, .module = module}, {trigger});
+    }
+  }
+  const std::vector<PacketHall::Stored> stored = hall.run();
+  EXPECT_EQ(std::ranges::count(stored, 0U, &PacketHall::Stored::module), 50);
+  EXPECT_EQ(std::ranges::count(stored, 1U, &PacketHall::Stored::module), 20);
+}
+
+TEST(RightFrames, WithNoTimestampsAModuleThatLagsAndCatchesUpLosesNothing) {
+  for (const Duration period : {100ms, 20ms}) {
+    for (const Duration lag : {period, period * 6 / 5, period * 5 / 2}) {
+      for (const Duration time : {200ms, 500ms}) {
+        SCOPED_TRACE(fmt::format("{} ms, {} ms for {}", period / 1ms, lag / 1ms, time / 1ms));
+        Script script({.modules = 3, .period = period, .has_feed = false});
+        script.trains(20);
+        script.quirks[1].delay = lag;
+        script.trains(time / period);
+        while (script.quirks[1].delay > 0ns) {
+          script.quirks[1].delay = std::max(script.quirks[1].delay - period + 1ms, 0ns);
+          script.trains(1);
+        }
+        script.trains(60);
         script.check();
       }
     }

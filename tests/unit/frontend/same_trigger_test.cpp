@@ -317,6 +317,35 @@ Duration time_error(Duration period, const std::function<Duration(int)>& trigger
   return worst;
 }
 
+TEST(TriggerTimes, WithNoTimestampsAPauseInAHoldUpMakesNoTimeEarlyThoughTriggersOutrunTheBeat) {
+  const auto triggered = [](int trigger) {
+    return 16'600us * trigger + (trigger < 110 ? 0ms : 68ms);
+  };
+  DetectorConfig detector;
+  detector.beat.period = 20ms;
+  int passed = 0;
+  HoldUps hold_ups(detector, [&](const HoldUps::PackedTrain& it, bool /*is_break*/) {
+    EXPECT_GE(it.sighting.arrived - it.sighting.held_up, Instant{triggered(passed)}) << passed;
+    ++passed;
+  });
+  for (int trigger = 0; trigger < 200; ++trigger) {
+    const Instant now{std::max<Duration>(triggered(trigger), trigger < 100 ? 0ms : 1867ms)};
+    hold_ups.advance(now);
+    hold_ups.add({.train = TrainId{kFirstId + trigger}, .sighting = {.arrived = now}}, false, now);
+  }
+  EXPECT_EQ(passed, 200);
+}
+
+TEST(TriggerTimes, ATimestampThatWasRoundedDownMakesNoTimeEarly) {
+  DetectorConfig detector;
+  detector.clock_tolerance = 0;
+  StepRecord record(detector);
+  const Instant began{1h};
+  record.add(TrainId{kFirstId}, {.arrived = began, .header = {1, 1s}});
+  const Sighting next{.arrived = began + 100ms + 99ns, .header = {2, 1100ms}, .lost_before = 0};
+  EXPECT_EQ(record.add(TrainId{kFirstId + 1}, next).triggered, next.arrived);
+}
+
 TEST(TriggerTimes, WithNoTimestampsTrainsThatCatchUpGetTheTimesOfTheirTriggers) {
   for (const Duration period : {1'000'000us, 100'000us, 2500us, 500us}) {
     const auto triggered = [&](int trigger) { return period * trigger; };

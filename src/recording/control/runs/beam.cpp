@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "catalog/trigger_time.h"
+#include "protocol/landmarks.h"
 
 namespace trainline {
 namespace {
@@ -34,11 +35,14 @@ Beam::Beam(const Config& config, const HallView& view) : detector_(config.detect
   std::erase_if(best, [&](const Module& it) { return rank(it) != least; });
   std::ranges::sort(best, {}, [](const Module& it) { return it.sending->newest; });
   lead_ = steady_ = best[best.size() / 2];
-  // If the modules are evenly split, those whose IDs have just leapt are not followed. They would
+  // If the modules are evenly split, those whose IDs have leapt are not followed. They would
   // seem to take all IDs back when they return.
   const Module& lower = best[(best.size() - 1) / 2];
-  if (lower.sending->landmarks.size() > lead_.sending->landmarks.size() &&
-      lower.sending->newest.train + detector_.beat.step < lead_.sending->newest.train) {
+  const auto steady_since = [](const Module& it) {
+    return it.sending->landmarks.empty() ? WallTime::max() : it.sending->landmarks.front().time;
+  };
+  if (steady_since(lower) < steady_since(lead_) &&
+      lateness(lower) > detector_.beat.period * 3 / 2) {
     steady_ = lower;
   }
 }
@@ -240,7 +244,7 @@ Duration Beam::lateness(const Module& module) const {
   const Beat theirs{detector_.beat.period, {lead_.sending->newest}, detector_.beat.step};
   if (theirs.train_from(own.newest.train) != own.newest.train) return Duration::max();
   std::vector<Duration> delays;
-  for (const Anchor& mark : own.landmarks) {
+  for (const Anchor& mark : latest_of(own.landmarks)) {
     const auto same = std::ranges::find(lead_.sending->landmarks, mark.train, &Anchor::train);
     if (same != lead_.sending->landmarks.end()) delays.push_back(mark.time - same->time);
   }

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "frontend/pace.h"
+#include "frontend/packing_intake.h"
+
+namespace trainline {
+
+// With only a counter, a module that lags looks like one that has missed a trigger, but it catches
+// up. So late trains wait here, for as long as builders wait for them, and are told how much of
+// their lateness was made up. Builders compare the rest with the other modules', which have it too
+// if the triggers have paused.
+class Lags {
+ public:
+  using PackedTrain = PackingIntake::PackedTrain;
+  using Sink = std::function<void(PackedTrain, bool is_break)>;
+
+  Lags(const DetectorConfig& detector, Sink sink) : detector_(detector), sink_(std::move(sink)) {}
+
+  // `is_counted`: it has no clock, and its ID is the one that the counter gives it after the train
+  // before. The front-end has had it `since` then.
+  void add(PackedTrain train, bool is_break, bool is_counted, Instant since);
+  void advance(Instant now);
+
+ private:
+  struct Late {
+    PackedTrain train;
+    Instant since;
+    Duration by{};
+  };
+
+  [[nodiscard]] Duration lateness(const PackedTrain& train) const;
+  [[nodiscard]] Duration slack() const;
+  [[nodiscard]] Duration for_next() const;
+  [[nodiscard]] Duration patience() const;
+  [[nodiscard]] bool are_steady(const Late& earlier, const Late& later) const;
+  [[nodiscard]] std::optional<Duration> lasting_lateness(std::span<const Late> trains) const;
+  void release_oldest();
+  void pass_on(PackedTrain train, bool is_break, Instant due);
+
+  const DetectorConfig& detector_;
+  Sink sink_;
+  Pace pace_{detector_};
+  TrainId passed_{};  // The last train that was passed on,
+  Instant due_{};     // and when it was due.
+  std::vector<Late> late_;
+};
+
+}  // namespace trainline
