@@ -251,6 +251,8 @@ std::string Checker::leftover(unsigned node, StorageSet up) const {
             train->second.verdict.attempt != key.attempt))) {
         continue;
       }
+      // So does a module that a partial train lacks, which on_dropped lets no node remove.
+      if (key.part.kind == Part::Kind::module && !train->second.verdict.has({key.part})) continue;
       if (record.damaged) return complain("damage");
       if (!is_of_train(key.part)) continue;
       if (train->second.verdict.attempt != key.attempt) {
