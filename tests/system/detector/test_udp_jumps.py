@@ -1,7 +1,7 @@
 """A jump of the train IDs ends the run or costs only the IDs in between, whoever is away."""
 
 import science
-from tagged_detector import FIRST, TaggedDetector, misplaced
+from tagged_detector import FIRST, TaggedDetector, misplaced, whole
 
 from trainline_check.rig import faults
 from trainline_check.rig.waiting import wait_for
@@ -116,3 +116,16 @@ def test_a_tuning_after_a_jump_back_leaves_the_earlier_trains_alone(rig):
     hall.cli("fetch", run["run"], folder := rig.folder / "fetched").ok()
     assert 50 not in science.result(science.RunDirectory(folder), "hitPercent")
     assert hall.cli("tune").one()["hit_percent"] == 50
+
+
+def test_skipped_ids_cost_no_later_train_while_the_control_nodes_are_away(rig):
+    detector = TaggedDetector(rig, 2, buffer_s=8)
+    hall, run = detector.hall, detector.start_run()
+    detector.await_saved(run)
+    with faults.paused(hall, *hall.spec.nodes("control")):
+        since = jump(detector, 300, lead=10)
+        await_trigger(detector, since + 110)
+    hall.cli("run", "stop").ok()
+    stored = detector.stored(run)
+    for trigger in range(since, since + 20):
+        assert stored[FIRST + 300 + trigger, 0] == whole(trigger)

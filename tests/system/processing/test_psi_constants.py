@@ -241,6 +241,15 @@ def test_high_gain_has_constants_of_its_own(rig, tmp_path):
         assert_counts(read(hall, run, tmp_path / f"counts{high}", False), expected)
 
 
+def test_three_planes_and_a_blank_one_can_be_imported_for_high_gain(rig, tmp_path):
+    detector = Modules(1, 16, 16)
+    hall = stages.start(rig, "jungfrau", detector.by_module(detector.scene()), 1)
+    planes = np.concatenate([detector.pedestals[3:], np.zeros((1, 16, 16))])
+    hall.cli("constants", "import", "--high-gain", write(tmp_path / "high.h5", gains=planes)).ok()
+    parts = hall.cli("constants", "show").one()["parts"]
+    assert {it["mode"] for it in parts if it["kind"] == "pedestals"} == {"high"}
+
+
 def test_constants_that_cannot_be_true_are_refused(rig, tmp_path):
     detector = Modules(1, 16, 16)
     hall = stages.start(rig, "jungfrau", detector.by_module(detector.scene()), 1)

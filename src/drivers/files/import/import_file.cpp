@@ -168,10 +168,11 @@ class Reader {
 
   void add_psi(unsigned module, const FloatPlanes& planes, FloatPlanes ImportedArrays::*member,
                const FloatPlanes& mask) {
+    const bool has_high_planes = stages_of(planes, true).cells != 0;
     for (const bool takes_high_planes : {false, true}) {
       ImportedArrays arrays{.mask = mask};
       arrays.*member = stages_of(planes, takes_high_planes);
-      arrays.high_gain = takes_high_planes || (planes.planes == 3 && request_.high_gain);
+      arrays.high_gain = takes_high_planes || (!has_high_planes && request_.high_gain);
       if ((arrays.*member).cells != 0) add(module, std::move(arrays), GainUnit::per_kev);
     }
   }
