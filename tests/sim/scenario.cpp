@@ -522,7 +522,12 @@ class Scenario {
         return entry.second.deleted || entry.second.finished();
       });
     };
-    const auto is_over = [&] { return finished() || !schedule_.persists(); };
+    // After an earlier loss for good, the fault may take one machine or rack too many.
+    const auto is_below_floor = [&] {
+      const Protection& protection = hall_.catalog().roster().protection;
+      return !protection.can_meet(protection.floor, hall_.storage_up());
+    };
+    const auto is_over = [&] { return finished() || !schedule_.persists() || is_below_floor(); };
     hall_.await(is_over, 60s);
     // A slow disk is not a dead one, and may take its time over each file.
     if (std::ranges::any_of(hall_.storage_up().members(), [&](unsigned node) {
@@ -530,7 +535,7 @@ class Scenario {
         })) {
       hall_.await(is_over, 5s * (trains / hall_.config.hall.trains_per_file));
     }
-    if (schedule_.persists() && !finished()) {
+    if (!is_over()) {
       world_.fail("one lasting fault keeps a run from finishing");
     }
     schedule_.relent();
