@@ -187,10 +187,11 @@ class MotorRecord final : public PvDriver {
       }
       if (!resting) return;
       if (!position && withdraw_target()) return;
-      // It may have set off for such a target while that was looked for.
-      if (!position && number_of<Unconfirmed>(done_) == 0) return;
-      goal_.reset();
       const std::string cause = position ? shortfall(*position) : "";
+      if (!cause.empty() && may_yet_set_off_for(*position)) return;
+      // It may have set off for such a target while that was looked for.
+      if ((!position || !cause.empty()) && number_of<Unconfirmed>(done_) == 0) return;
+      goal_.reset();
       cause.empty() ? device().finish() : device().interrupt(cause);
     } catch (const std::runtime_error& error) {
       goal_.reset();
@@ -198,12 +199,31 @@ class MotorRecord final : public PvDriver {
     }
   }
 
+  // The record can be done and yet keep a move's target, if it was halted before it had set off for
+  // it. Under Stop or Pause, the move then waits for Go. Otherwise the target is withdrawn.
+  bool may_yet_set_off_for(double position) {
+    const bool is_redirected =
+        std::abs(number_of<Unconfirmed>(target_) - position) > number_of<Unconfirmed>(deadband_);
+    if (is_redirected && goal_->withdrawals == 0) return false;
+    await_dial_targets();
+    if (number_of<Unconfirmed>(last_dial_target_) == number_of<Unconfirmed>(dial_target_)) {
+      return false;
+    }
+    if (number_of<Unconfirmed>(mode_) < kFirstEnabledMode) return true;
+    return number_of<Unconfirmed>(done_) == 0 || withdraw_target();
+  }
+
+  void await_dial_targets() {
+    const Instant deadline = std::chrono::steady_clock::now() + kPatience;
+    for (Pv* pv : {&dial_target_, &last_dial_target_}) pv->await_connection(deadline);
+  }
+
   // A target that was given under Stop or Pause outlasts a stop, and Go would start its move.
   // So does one for which the record was just about to set off, and the controller's next report
   // would start that. Returns whether there was one.
   bool withdraw_target() {
     const Instant deadline = std::chrono::steady_clock::now() + kPatience;
-    for (Pv* pv : {&dial_target_, &last_dial_target_}) pv->await_connection(deadline);
+    await_dial_targets();
     const double goal = number_of<Unconfirmed>(dial_target_);
     const bool may_move = number_of<Unconfirmed>(mode_) < kFirstEnabledMode ||
                           number_of<Unconfirmed>(last_dial_target_) != goal;

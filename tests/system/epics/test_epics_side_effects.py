@@ -31,6 +31,34 @@ def test_a_stop_withdraws_a_target_for_which_the_record_was_about_to_set_off(rig
     assert ioc.get("M.DVAL") == ioc.get("M.RBV")
 
 
+def turn_round(rig, monkeypatch):
+    """The move is underway, and the record has not set off for its target."""
+    ioc, motor = start_motor(rig, monkeypatch, VELO=0.05, DLY=1000, POLL=1000)
+    motor.set("targetPosition", 7, timeout=60)
+    wait_for("motion", lambda: float(ioc.get("M.RBV")) > 0.01)
+    return ioc, motor, motor.set("targetPosition", -7, timeout=60)
+
+
+@pytest.mark.skipif("EPICS_MOTOR" in os.environ, reason="the real record does so only by chance")
+def test_a_move_that_is_paused_as_it_turns_round_finishes_after_go(rig, monkeypatch):
+    ioc, motor, move = turn_round(rig, monkeypatch)
+    ioc.put("M.SPMG", "Pause")
+    await_value(motor, "state", "ON")
+    motor.set("speed", 20, timeout=60).wait()
+    ioc.put("M.SPMG", "Go")
+    move.wait()
+    assert ioc.get("M.RBV") == "-7"
+
+
+@pytest.mark.skipif("EPICS_MOTOR" in os.environ, reason="the real record does so only by chance")
+def test_a_move_that_another_client_has_interrupted_leaves_no_target(rig, monkeypatch):
+    ioc, _, move = turn_round(rig, monkeypatch)
+    ioc.put("M.STOP", 1)
+    with pytest.raises(trainline.Interrupted, match="stopped or redirected"):
+        move.wait()
+    assert ioc.get("M.DVAL") == ioc.get("M.RBV")
+
+
 def test_a_write_to_a_part_of_an_array_does_not_replace_the_rest(rig, monkeypatch):
     database = record("waveform", "W", FTVL="DOUBLE", NELM=3, INP="[1,2,3]", PINI="YES")
     pvs = {"first": writable("W.[0]"), "last": writable("W.VAL[2]")}

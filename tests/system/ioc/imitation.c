@@ -29,15 +29,26 @@ static void halt(motorRecord* motor) {
   SHOW(dmov, 1)
 }
 
-static void step(epicsCallback* timer) {
-  motorRecord* motor = timer->user;
-  dbScanLock((dbCommon*)motor);
+static void follow_mode(motorRecord* motor) {
+  if (motor->wait > 0 && motor->poll > 0 && motor->spmg < motorModeMove) {
+    // The real one is done if it is paused as it turns round, but keeps the target.
+    motor->wait = 0;
+    motor->held = 1;
+    SHOW(movn, 0)
+    SHOW(dmov, 1)
+  }
   if (motor->held && motor->spmg >= motorModeMove) {
     motor->held = 0;
     motor->lval = motor->dval;
     SHOW(val, motor->dval)
     SHOW(dmov, 0)
   }
+}
+
+static void step(epicsCallback* timer) {
+  motorRecord* motor = timer->user;
+  dbScanLock((dbCommon*)motor);
+  follow_mode(motor);
   if (motor->late > 0) {
     motor->late -= kStepSeconds;
     if (motor->late <= 0 && motor->dval != motor->ldvl) SHOW(dmov, 0)
@@ -75,6 +86,7 @@ static long init_record(dbCommon* record, int pass) {
 
 static long process(dbCommon* record) {
   motorRecord* motor = (motorRecord*)record;
+  follow_mode(motor);
   if (motor->stop) {
     motor->stop = 0;
     if (motor->held) {
