@@ -6,6 +6,7 @@
 #include "client/nodes/status.h"
 #include "device_bus/bus.h"
 #include "device_server/ownership/claim_keeper.h"
+#include "device_server/ownership/registry.h"
 #include "security/credentials.h"
 
 namespace trainline::cli {
@@ -32,6 +33,11 @@ Exit disown(const Invocation& invocation, const Order& order) {
                     "this needs a node's credentials; run it on one of the hall's hosts");
   }
   require_own_hall(config);
+  if (!devices::Registry(config).is_in_reach()) {
+    return complain(Exit::failed,
+                    "nothing was changed. This needs a majority of the control nodes, and only the "
+                    "user who runs the hall may do it");
+  }
   bool held = false;
   try {
     held = devices::disown(config, order.server);

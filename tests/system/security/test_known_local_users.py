@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from recording.test_known_requests import known
 
-from security.test_local_users import FRIEND, STRANGER, ClientOf, as_user, configure
+from security.test_local_users import STRANGER, as_user, configure
 from security.test_security import ETCD_PEER
 
 
@@ -20,9 +20,3 @@ def test_no_etcd_member_talks_to_another_user_who_has_taken_a_peers_port(rig):
     for _ in range(20):
         with server.accept()[0] as caller, suppress(ConnectionError):
             assert caller.recv(100) == b""
-
-
-@known("etcd's gate hangs up on a listed user, who cannot tell that from a lost answer")
-def test_a_listed_users_disown_is_refused_and_not_unknown(rig):
-    (hall := configure(rig, users=[str(FRIEND)])).start()
-    assert ClientOf(FRIEND, hall)("disown", "gone", "--yes").code == 1

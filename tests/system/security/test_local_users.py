@@ -222,3 +222,8 @@ def test_etcd_is_reached_again_after_its_sockets_are_cleaned_away(rig):
         shutil.rmtree(folder)
     wait_for("new sockets", lambda: len(os.listdir(temporary)) == 3)
     wait_for("a run", lambda: hall.cli("run", "start", "--trains", 2, "--wait").code == 0, 120)
+
+
+def test_a_listed_users_disown_is_refused_and_not_unknown(rig):
+    (hall := configure(rig, users=[str(FRIEND)])).start()
+    assert ClientOf(FRIEND, hall)("disown", "gone", "--yes").code == 1

@@ -202,6 +202,18 @@ void Registry::for_each_copy(const CopyVisitor& visit) {
   }
 }
 
+bool Registry::is_in_reach() {
+  for (unsigned tried = 0; tried < members_->count(); ++tried) {
+    try {
+      count("");
+      return true;
+    } catch (const std::runtime_error&) {
+      // The next try asks another control node.
+    }
+  }
+  return false;
+}
+
 std::size_t Registry::remove(const std::string& prefix) {
   for (unsigned tried = 1;; ++tried) {
     try {

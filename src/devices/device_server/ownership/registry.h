@@ -29,6 +29,8 @@ class Registry {
   std::size_t count(const std::string& prefix);
   // A key that is there already keeps its order.
   void add(const std::string& key, const std::string& claim);
+  // Whether any control node answers a read.
+  bool is_in_reach();
   // Tries each control node in turn. Returns how many keys went.
   std::size_t remove(const std::string& prefix);
   // Adds these claims, by key, unless that has been done for this loss of claims or a later one.
