@@ -17,8 +17,6 @@ The doubts that runs go by now also go to the history, dated back to their start
 - Showing the state `UNKNOWN` after 0.35 s would end every script's wait for `MOVING` to pass, with any driver that is slow to take a command.
 - Sending every stream the doubts repeats them in each batch, which is 150 kB every 2 ms for an IOC with 12,000 PVs. They would have to be sent as changes, which needs a new message.
 
-The history of a failed driver's reading keeps its last value. That of its `state` tells.
-
 ## What no program can do
 
 Channel Access does not tell how long a change was on its way, unless the IOC's clock is trusted. So a stall between two probes cannot be seen, and probing more often only shortens it. Doubting the time since the last probe at every change would leave a PV of 10 Hz never known.

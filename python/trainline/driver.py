@@ -105,6 +105,9 @@ class Setting(Property):
 
     _ACCESS = 1
 
+    def __set__(self, driver: "Driver", value: Any) -> None:
+        driver._link.publish_setting(self._name, self._convert(value))
+
 
 class Target(Property):
     """Writing it moves something, so a restart never repeats it, and a stop cancels it."""

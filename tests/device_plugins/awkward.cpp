@@ -1,5 +1,6 @@
 // A device whose driver misbehaves on command, and one that takes any command at once.
 
+#include <csignal>
 #include <thread>
 
 #include "device_sdk/device_class.h"
@@ -33,7 +34,14 @@ class Supply : public Driver {
  public:
   explicit Supply(Context& device) : device_(device) {}
 
-  Progress call(std::string_view /*off*/, std::span<const Value> /*arguments*/) override {
+  Progress call(std::string_view command, std::span<const Value> /*arguments*/) override {
+    if (command == "tripAndDie") {
+      device_.after(0s, [this] {
+        device_.publish("volts", 0.0);
+        (void)std::raise(SIGKILL);
+      });
+      return Progress::underway;
+    }
     device_.after(0s, [this] {
       device_.publish("volts", 0.0);
       device_.finish();
@@ -63,7 +71,7 @@ TRAINLINE_DEVICE_PLUGIN(classes) {
   };
   classes["supply"] = [](Options& /*options*/) -> Blueprint {
     return {{.properties = {{.name = "volts", .access = Access::setting, .initial = 0.0}},
-             .commands = {{.name = "off"}}},
+             .commands = {{.name = "off"}, {.name = "tripAndDie"}}},
             [](Context& device) { return std::make_unique<Supply>(device); }};
   };
   classes["stage"] = [](Options& /*options*/) -> Blueprint {

@@ -35,9 +35,10 @@ class DeviceWriter {
   void on_stop_arrived();
   void refuse(const CommandQueue::Refused& refused);
 
+  void await() { writes_.await(); }  // From any thread.
+
   // The rest only on the strand.
   void on_stop_done() { writes_.on_stop_done(); }
-  void await() { writes_.await(); }
   void log(std::string_view event, const CommandGate::Ticket& ticket, const Command& command,
            WallTime time);
   // `due` is an uptime, after which the command no longer waits for etcd alone to take the copy.

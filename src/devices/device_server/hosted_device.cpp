@@ -110,6 +110,9 @@ void HostedDevice::make_driver() {
     driver_alarm_ = Alarm::none;
     begin_call();
     driver_ = group_.blueprint.make(*this);
+    services_.publisher_thread.with([&](Publisher& publisher) {
+      publisher.on_driver_started(first_slot_ + group_.find(Common::state));
+    });
     if (state_ == State::init) set_state(State::on);
     update_alarm();
   } catch (...) {
@@ -164,6 +167,9 @@ void HostedDevice::break_down(const std::string& cause, bool in_command) {
   const std::map<std::uint32_t, Value> before = before_call_;
   driver_.reset();
   ++generation_;
+  services_.publisher_thread.with([&](Publisher& publisher) {
+    publisher.on_driver_failed(first_slot_ + group_.find(Common::state), wall_clock());
+  });
   const std::uint64_t changes = kept_.changes();
   for (const auto& entry : before) {
     if (!group_.confirms_settings) break;  // Its driver would start with the earlier value unasked.
@@ -444,11 +450,14 @@ void HostedDevice::publish(std::string_view property, Value value) {
     throw std::logic_error(fmt::format("{} is too large, or is the server's to set", property));
   }
   if (kept_.has_setting(index)) {
+    const std::uint64_t changes = kept_.changes();
     // Both at once, so that the value which is kept is also the last that was shown.
     kept_.change(index, [&](Setting& setting) {
       tell_setting(setting, index, value);
       services_.publisher_thread.publish(first_slot_ + index, std::move(value));
     });
+    // The driver may end the process next, and the old value would then go to its hardware.
+    if (group_.confirms_settings && kept_.changes() != changes) writer_.await();
   } else {
     services_.publisher_thread.publish(first_slot_ + index, std::move(value));
   }

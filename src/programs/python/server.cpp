@@ -102,6 +102,11 @@ class Link : public std::enable_shared_from_this<Link> {
     call(context);
   }
 
+  void publish_setting(std::string_view name, Value value) const {
+    const auto publish = [&](Context& it) { it.publish(name, std::move(value)); };
+    turn_ == std::this_thread::get_id() ? with_the_disk(publish) : publish(context());
+  }
+
   // While a call takes long the server publishes UNKNOWN, which is not for that call to see.
   [[nodiscard]] std::string state() const {
     if (turn_ == std::this_thread::get_id()) return std::string(state_name(context().state()));
@@ -288,6 +293,8 @@ void bind_link(py::module_& module) {
            [](const Link& self, Text name) { return to_python(self.context().value(name)); })
       .def("publish", [](const Link& self, Text name,
                          Value value) { self.context().publish(name, std::move(value)); })
+      .def("publish_setting", [](const Link& self, Text name,
+                                 Value value) { self.publish_setting(name, std::move(value)); })
       .def("after", &Link::after)
       .def("set_state",
            [](const Link& self, Text name) { self.context_in_turn().set_state(state_named(name)); })

@@ -1,11 +1,16 @@
 """What a driver shows as it fails replaces no setting, and nothing is switched on unasked."""
 
+from contextlib import suppress
+
 import device_halls
 import pytest
 from device_halls import await_value, trainline
 
 from devices.test_python_devices import table
 from devices.test_unreached_values import lab  # noqa: F401
+from trainline_check.rig import injected
+from trainline_check.rig.processes import processes
+from trainline_check.rig.waiting import wait_for
 
 # ruff: noqa: F811 (the fixture)
 
@@ -95,6 +100,23 @@ def test_a_reset_undoes_no_command_that_finished_just_before_its_driver_failed(r
         supply.reset()
     supply.volts = 0
     assert supply.state == "ON"
+
+
+def test_a_trip_outlives_a_server_that_dies_straight_after_it(rig):
+    server = device_halls.SERVERS[0]
+    tables = device_halls.plugged("S", "supply", f'server = "{server}"')
+    hall, devices = device_halls.start(rig, tables, modules=1)
+    devices.timeout = 60
+    supply = devices["S"]
+    for _ in range(3):
+        supply.volts = 500
+        pid = hall.pids[server]
+        injected.ended(server)
+        with suppress(trainline.Unknown):
+            supply.call("tripAndDie", timeout=2)
+        wait_for("its death", lambda pid=pid: all(it.group != pid for it in processes()), 60)
+        hall.revive(server)
+        assert supply.volts == 0
 
 
 def test_a_supply_that_needs_no_confirmation_stays_off_after_a_trip(rig):

@@ -146,6 +146,32 @@ def test_the_history_has_no_value_for_the_time_of_a_call_that_hangs(rig):
         wait_for("its return", lambda: at(time.time()) == ["ON", 2])
 
 
+def test_the_history_has_no_reading_of_a_driver_that_has_failed(rig):
+    class Gauge(trainline.Driver):
+        pressure = trainline.Property(2.0)
+        gain = trainline.Setting(5.0)
+
+        @trainline.command
+        def ask(self):
+            raise OSError("the cable is out")
+
+    def at(moment):
+        return [gauge.history(it, moment, moment)[0].value for it in ("state", "pressure", "gain")]
+
+    hall, devices = device_halls.start(rig, table("G", "Gauge"), modules=1)
+    devices.timeout = 60
+    gauge = devices["G"]
+    with trainline.Server(hall.cli.config, "lab", Gauge):
+        await_value(gauge, "state", "ON")
+        with pytest.raises(trainline.Unknown, match="the cable is out"):
+            gauge.ask()
+        failed = time.time()
+        wait_for("its history", lambda: at(failed) == ["ERROR", None, 5])
+        gauge.reset().wait()
+        wait_for("its return", lambda: at(time.time()) == ["ON", 2, 5])
+        assert at(failed) == ["ERROR", None, 5]
+
+
 def test_an_instrument_that_is_always_slow_stays_known(rig, tmp_path):
     class Gauge(trainline.Driver):
         polls = trainline.Property(0)

@@ -50,11 +50,25 @@ void Publisher::put_off_doubt(std::uint32_t slot, WallTime until) {
   if (found != vouched_until_.end()) found->second = std::max(found->second, until);
 }
 
+void Publisher::on_driver_failed(std::uint32_t state_slot, WallTime wall) {
+  follow_clock(wall);
+  failed_at_[state_slot] = wall;
+  marks_are_due_ = true;
+}
+
+void Publisher::on_driver_started(std::uint32_t state_slot) {
+  marks_are_due_ |= failed_at_.erase(state_slot) != 0;
+}
+
 void Publisher::follow_clock(WallTime wall) {
   if (time_ - wall <= kLongestHiddenStep) return;
   time_ = wall;
   vouched_ = std::min(vouched_, wall);
   past_.begin_again(wall);
+  for (auto& [slot, since] : failed_at_) since = std::min(since, wall);
+  marks_are_due_ = true;
+  std::erase_if(marked_, [&](const auto& entry) { return entry.second > wall; });
+  std::erase_if(last_marks_, [&](const auto& entry) { return entry.second.time > wall; });
   for (const Change& change : latest_) {
     if (change.reading.time > wall) append(change.slot, change.reading.value, wall);
   }
@@ -261,24 +275,31 @@ void Publisher::vouch() {
   const std::vector<Doubt> before = std::exchange(doubts_, {});
   for (const auto& [source, slots] : slots_by_source_) vouch_only_until(*source, slots);
   for (const auto& [slot, until] : vouched_until_) vouch_only_until(until, {slot});
-  if (!std::ranges::equal(before, doubts_, {}, &Doubt::slot, &Doubt::slot)) mark_doubts();
+  if (std::exchange(marks_are_due_, false) ||
+      !std::ranges::equal(before, doubts_, {}, &Doubt::slot, &Doubt::slot)) {
+    mark_doubts();
+  }
 }
 
 // A doubt about a driver's state is one about all its readings. Settings are the server's.
 std::map<std::uint32_t, Reading> Publisher::doubt_in_readings() const {
   std::map<std::uint32_t, Reading> readings;
+  const auto doubt_driver = [&](std::uint32_t state_slot, WallTime since) {
+    const Device& device =
+        *std::prev(std::ranges::upper_bound(devices_, state_slot, {}, &Device::first_slot));
+    for (std::uint32_t other = device.first_slot; other < state_slot; ++other) {
+      const Property& property = (*device.properties)[other - device.first_slot];
+      if (property.access == Access::read_only) readings[other] = {since};
+    }
+  };
+  for (const auto& [slot, since] : failed_at_) doubt_driver(slot, since);
   for (const auto& [slot, since] : doubts_) {
     if (!vouched_until_.contains(slot)) {
       readings[slot] = {since};
       continue;
     }
     readings[slot] = {since, std::string(kUnknownState)};
-    const Device& device =
-        *std::prev(std::ranges::upper_bound(devices_, slot, {}, &Device::first_slot));
-    for (std::uint32_t other = device.first_slot; other < slot; ++other) {
-      const Property& property = (*device.properties)[other - device.first_slot];
-      if (property.access == Access::read_only) readings[other] = {since};
-    }
+    doubt_driver(slot, since);
   }
   return readings;
 }
@@ -287,19 +308,36 @@ void Publisher::mark_doubts() {
   std::map<std::uint32_t, Reading> doubted = doubt_in_readings();
   std::erase_if(marked_, [&](const auto& entry) {
     const auto& [slot, since] = entry;
-    if (doubted.contains(slot)) return false;
     const Reading& last = latest_[slot].reading;
-    if (last.time < since) doubt_marks_.push_back({0, slot, false, {time_, last.value}});
+    if (last.time >= since) return true;  // That change has ended the mark.
+    if (doubted.contains(slot)) return false;
+    add_mark(slot, {time_, last.value});
     return true;
   });
   for (auto& [slot, reading] : doubted) {
     const Reading& last = latest_[slot].reading;
+    if (last.value == reading.value || marked_.contains(slot)) continue;
     reading.time = std::max(reading.time, last.time) + 1ns;
-    if (last.value != reading.value && reading.time <= time_ &&
-        marked_.emplace(slot, reading.time).second) {
-      doubt_marks_.push_back({0, slot, false, std::move(reading)});
+    if (reading.time > time_) {
+      marks_are_due_ = true;  // The next flush tries again.
+      continue;
     }
+    marked_.emplace(slot, reading.time);
+    add_mark(slot, std::move(reading));
   }
+}
+
+void Publisher::add_mark(std::uint32_t slot, Reading reading) {
+  last_marks_[slot] = reading;
+  doubt_marks_.push_back({0, slot, false, std::move(reading)});
+}
+
+std::vector<Change> Publisher::latest_in_history() const {
+  std::vector<Change> changes = latest_;
+  for (const auto& [slot, mark] : last_marks_) {
+    if (mark.time > changes[slot].reading.time) changes[slot].reading = mark;
+  }
+  return changes;
 }
 
 void Publisher::vouch_only_until(WallTime heard, const std::set<std::uint32_t>& slots) {

@@ -58,6 +58,9 @@ class Publisher {
   void doubt_after(std::uint32_t slot, WallTime until) { vouched_until_[slot] = until; }
   void put_off_doubt(std::uint32_t slot, WallTime until);  // If there is one.
   void lift_doubt(std::uint32_t slot) { vouched_until_.erase(slot); }
+  // Between these two, the history has no value for the readings of the device with that state.
+  void on_driver_failed(std::uint32_t state_slot, WallTime wall);
+  void on_driver_started(std::uint32_t state_slot);
 
   // Times rise strictly, unless `wall` steps back by over 0.1 s. The values that are then from the
   // future are published again.
@@ -69,6 +72,8 @@ class Publisher {
   // For the history only: that values have been in doubt since some earlier time, or no longer are.
   // They have no numbers, and come before the changes that were published after the last flush.
   std::vector<Change> take_doubt_marks() { return std::exchange(doubt_marks_, {}); }
+  // The last that the history was given of each slot, whether a change or such a mark.
+  [[nodiscard]] std::vector<Change> latest_in_history() const;
   // It has the slots that any stream which wants doubts has selected.
   [[nodiscard]] const RecentPast& past() const { return past_; }
 
@@ -115,6 +120,7 @@ class Publisher {
   void append(std::uint32_t slot, Value value, WallTime wall);
   void vouch();
   void mark_doubts();
+  void add_mark(std::uint32_t slot, Reading reading);
   [[nodiscard]] std::map<std::uint32_t, Reading> doubt_in_readings() const;
   void vouch_only_until(WallTime heard, const std::set<std::uint32_t>& slots);
   // Nothing unless a change that comes now may have happened earlier.
@@ -145,6 +151,9 @@ class Publisher {
   std::vector<Doubt> doubts_;
   std::map<std::uint32_t, WallTime> marked_;  // By slot, since when the history has it in doubt.
   std::vector<Change> doubt_marks_;
+  std::map<std::uint32_t, Reading> last_marks_;
+  std::map<std::uint32_t, WallTime> failed_at_;  // By the slot of the state.
+  bool marks_are_due_ = false;
   std::map<std::uint32_t, WallTime> vouched_until_;
   std::map<std::uint32_t, Reading> unreached_;
   std::map<std::uint32_t, Value> open_goals_;

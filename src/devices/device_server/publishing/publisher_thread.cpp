@@ -42,7 +42,7 @@ void PublisherThread::record_now() {
 void PublisherThread::record_all() {
   const std::lock_guard lock(mutex_);
   record();
-  sinks_.record(publisher_.latest());
+  sinks_.record(publisher_.latest_in_history());
 }
 
 void PublisherThread::record() {
@@ -61,7 +61,7 @@ void PublisherThread::run() {
     const Instant now = boot_clock();
     record();
     if (now >= record_all_at) {
-      sinks_.record(publisher_.latest());
+      sinks_.record(publisher_.latest_in_history());
       record_all_at = now + kRecordAllEvery;
     }
     Outbox out = publisher_.flush(now, std::chrono::system_clock::now());
