@@ -6,8 +6,10 @@ A model that tested the operator's tools found it (known issue 3.54).
 
 **Cause.** It went by the file's path only if `data_dir` had led it to no node.
 
-**Fix.** It goes by both, as the manual says.
+**Fix.** It also stops the processes that have the file's path and its `base_port`.
 
-**Cost.** If a file was edited to start a second hall beside the first, `down` now stops both at once.
+**A failed attempt.** The first fix always went by the path alone. A model that reviewed it saw `down` stop both halls, once a file had been edited to start a second beside the first.
 
-**Test.** `test_down_stops_all_nodes_after_one_has_moved_to_a_new_data_dir`.
+**Cost.** A third name for each process. Nodes of earlier releases lack it, and so need a second `down`.
+
+**Tests.** `test_moved_data_dir.py`.

@@ -15,7 +15,7 @@ namespace {
 
 constexpr Duration kAskEvery = 1s;
 constexpr Duration kLastPacketsWithin = 5s;  // They may be read after their socket has closed.
-constexpr std::size_t kMostOwners = 1024;
+constexpr std::size_t kMostSenders = 1024;
 
 in_addr_t number_of(const sockaddr* address) {
   return reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr;
@@ -51,18 +51,21 @@ Origin OriginFinder::of(const sockaddr_in& from, const sockaddr_in& to, bool was
   };
   const bool is_loopback = ntohl(sender) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
   // The list can take long, so a detector that is being heard never waits for it.
-  if (!is_loopback && !is_neighbour() && now - listed_ > kAskEvery) list_networks();
+  if (!is_loopback && !is_neighbour() && now - listed_ > kAskEvery) {
+    if (listed_for_.size() > kMostSenders) listed_for_.clear();
+    if (listed_for_.emplace(sender, to.sin_addr.s_addr).second || was_fragmented) list_networks();
+  }
   if (is_loopback || std::ranges::count(networks_, sender, &Network::own) != 0) {
     const std::optional<uid_t> user = owner_of(from, to, now);
     return {user ? local : closed_socket, from.sin_addr, user.value_or(0)};
   }
-  if (!is_neighbour()) return {afar, from.sin_addr};
-  return {was_fragmented ? fragmented : neighbour, from.sin_addr};
+  if (!was_fragmented) return {whole, from.sin_addr};
+  return {is_neighbour() ? fragmented : afar, from.sin_addr};
 }
 
 std::optional<uid_t> OriginFinder::owner_of(const sockaddr_in& from, const sockaddr_in& to,
                                             Instant now) {
-  if (owners_.size() > kMostOwners) owners_.clear();
+  if (owners_.size() > kMostSenders) owners_.clear();
   Owner& owner = owners_[{from.sin_addr.s_addr, from.sin_port}];
   if (owner.user && now - owner.seen < kAskEvery) return owner.user;
   if (const std::optional<uid_t> user = security::sender_of(from, to)) owner = {user, now};
@@ -74,13 +77,13 @@ OriginGuard::OriginGuard(const Config& config)
 
 std::string OriginGuard::objection_to(const Origin& origin) const {
   switch (origin.kind) {
-    case Origin::Kind::neighbour:
+    case Origin::Kind::whole:
       return {};
     case Origin::Kind::fragmented:
       if (spans_hosts_) return {};
       return fmt::format("{}, whose network has no jumbo frames", text_of(origin.address));
     case Origin::Kind::afar:
-      return fmt::format("{}, which is not in the subnet to which it sends",
+      return fmt::format("{}, which is in another subnet and sends no jumbo frames",
                          text_of(origin.address));
     case Origin::Kind::local:
       if (origin.user == self_ || users_.admits(origin.user)) return {};

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,13 +18,13 @@ namespace trainline {
 
 struct Origin {
   enum class Kind : std::uint32_t {
-    neighbour,     // In the subnet to which it was sent, as slsDetectorPackage demands.
-    fragmented,    // Likewise, but over a network that has no jumbo frames.
-    afar,          // From any other machine.
+    whole,         // From another machine in one frame, as a detector sends, whatever its address.
+    fragmented,    // In several, from the subnet to which it was sent.
+    afar,          // In several, from any other machine.
     local,         // From a socket of `user`.
     closed_socket  // From this machine, by nobody knows whom.
   };
-  Kind kind = Kind::neighbour;
+  Kind kind = Kind::whole;
   in_addr address{};
   uid_t user = 0;
 };
@@ -49,6 +50,7 @@ class OriginFinder {
 
   std::vector<Network> networks_;
   Instant listed_{};
+  std::set<std::pair<in_addr_t, in_addr_t>> listed_for_;  // Senders and their destinations.
   std::map<std::pair<in_addr_t, in_port_t>, Owner> owners_;
 };
 

@@ -130,10 +130,8 @@ std::size_t stop_configured(const Config& config, const std::vector<std::string>
   return stopped;
 }
 
-// For a file that no longer leads to its hall. Nothing if no such process was started from it.
-std::optional<std::size_t> stop_started_from(const std::filesystem::path& file,
-                                             const std::vector<std::string>& names) {
-  const Config hall = hall_started_from(file);
+// For processes to which their file no longer leads. Nothing if there are none.
+std::optional<std::size_t> stop_strays(const Config& hall, const std::vector<std::string>& names) {
   if (running_nodes(hall).empty() && running_supervisors(hall).empty()) return std::nullopt;
   std::vector<NodeId> nodes;
   for (const std::string& name : names) {
@@ -148,7 +146,7 @@ std::size_t stop(const Invocation& invocation, const std::vector<std::string>& n
   try {
     invocation.config();
   } catch (const ConfigError& error) {
-    const auto stopped = stop_started_from(invocation.config_file, names);
+    const auto stopped = stop_strays(hall_started_from(invocation.config_file), names);
     if (!stopped) throw;
     warn(fmt::format("mend this before the next start: {}", error.what()));
     return *stopped;
@@ -157,8 +155,10 @@ std::size_t stop(const Invocation& invocation, const std::vector<std::string>& n
   const std::size_t stopped = stop_configured(config, names);
   if (!names.empty() && stopped >= names.size()) return stopped;
   // data_dir may have changed since some of them started.
-  const auto others = stop_started_from(config.file, names);
+  const auto others = stop_strays(hall_started_like(config), names);
   if (stopped != 0 || others) return stopped + others.value_or(0);
+  // The path alone comes last, since another hall may have been started from it.
+  if (const auto rest = stop_strays(hall_started_from(config.file), names)) return *rest;
   if (!spans_hosts(config)) warn_of_other_hall(config, query_status(config, {.patience = 300ms}));
   return 0;
 }

@@ -164,16 +164,24 @@ Config hall_started_from(const std::filesystem::path& file) {
   return config;
 }
 
+Config hall_started_like(const Config& config) {
+  Config like = hall_started_from(config.file);
+  like.hall.data_dir /= std::to_string(config.hall.base_port);
+  return like;
+}
+
 bool lock_node(const Config& config, NodeId node) {
   if (!Names(config).take(node_name(node))) return false;
   // It is taken if the file was edited to start a second hall. The first then keeps the name.
   std::ignore = Names(hall_started_from(config.file)).take(node_name(node));
+  std::ignore = Names(hall_started_like(config)).take(node_name(node));
   return true;
 }
 
 void register_supervisor(const Config& config) {
   take_supervisor_name(config);
   take_supervisor_name(hall_started_from(config.file));
+  take_supervisor_name(hall_started_like(config));
 }
 
 std::optional<pid_t> running_pid(const Config& config, NodeId node) {

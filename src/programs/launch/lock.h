@@ -22,6 +22,8 @@ void register_supervisor(const Config& config);
 // Each process holds a second name, made from the path of its configuration file. The result finds
 // the processes by that name, whatever the file says now, and is good for nothing else.
 Config hall_started_from(const std::filesystem::path& file);
+// Likewise a third, made from that path and base_port. Halls that run side by side do not share it.
+Config hall_started_like(const Config& config);
 
 // These do not need the process to answer, so they find a paused one too.
 std::optional<pid_t> running_pid(const Config& config, NodeId node);

@@ -12,6 +12,7 @@ from trainline_check.rig.network import HOME, Network
 from trainline_check.rig.waiting import wait_for
 
 SIZES = {"modules": 1, "builders": 1, "storage": 2, "frames": 1, "rows": 16, "cols": 256}
+AFAR = "198.19.0.9"
 SEND = """
 import os, socket, struct, sys, time
 user, source, host, port = sys.argv[1:]
@@ -53,24 +54,36 @@ def test_another_user_of_the_machine_is_no_detector(rig):
     wait_for("packets", lambda: frontend(hall).get("packets") or None)
 
 
-@pytest.mark.parametrize("place", ["another subnet", "no jumbo frames", "this machine"])
-def test_a_detector_is_in_the_subnet_to_which_it_sends_jumbo_frames(rig, place):
+def start_beside_two_machines(rig):
+    """The hall, and the prefixes of commands on them. The second also has the address AFAR."""
     need_privileges()
     network = Network(["detector", "other"])
     rig.stack.callback(network.close)
     hall = udp_hall(rig, SIZES, udp_host="0.0.0.0")
     other = network.prefix("other")
+    subprocess.check_call([*other, "ip", "address", "add", f"{AFAR}/32", "dev", "eth0"])
+    subprocess.check_call(["ip", "route", "add", AFAR, "dev", "switch"])
+    return hall, network.prefix("detector"), other
+
+
+@pytest.mark.parametrize("place", ["another subnet", "its subnet", "this machine"])
+def test_a_detector_is_another_machine_that_sends_jumbo_frames(rig, place):
+    hall, detector, other = start_beside_two_machines(rig)
+    subprocess.check_call([*other, "ip", "link", "set", "eth0", "mtu", "1500"])
     if place == "another subnet":
-        subprocess.check_call([*other, *["ip", "address", "add", "198.19.0.9/32", "dev", "eth0"]])
-        subprocess.check_call(["ip", "route", "add", "198.19.0.9", "dev", "switch"])
-        send(rig, 0, "198.19.0.9", HOME, other)
-        await_ignored(hall, "198.19.0.9, which is not in the subnet")
-    elif place == "no jumbo frames":
-        subprocess.check_call([*other, *["ip", "link", "set", "eth0", "mtu", "1500"]])
+        send(rig, 0, AFAR, HOME, other)
+        await_ignored(hall, f"{AFAR}, which is in another subnet")
+    elif place == "its subnet":
         send(rig, 0, "0.0.0.0", HOME, other)
         await_ignored(hall, "no jumbo frames")
     else:
         send(rig, STRANGER, HOME, HOME)
         await_ignored(hall, f"user {STRANGER}")
-    send(rig, 0, "0.0.0.0", HOME, network.prefix("detector"))
+    send(rig, 0, "0.0.0.0", HOME, detector)
+    wait_for("packets", lambda: frontend(hall).get("packets") or None)
+
+
+def test_a_detector_may_have_an_address_of_another_subnet(rig):
+    hall, _, other = start_beside_two_machines(rig)
+    send(rig, 0, AFAR, HOME, other)
     wait_for("packets", lambda: frontend(hall).get("packets") or None)
