@@ -12,6 +12,8 @@
 | 8 | 16 | 0 |
 | 7 | 48 | 8 |
 
+**A failed attempt.** With a buffer of 0.5 s, that left a restarted builder's healthy front-ends 30 ms to answer for an old train (`--machines --seeds 404340`). It now never cuts the wait below a lease, so buffers under 1.35 s gain nothing.
+
 **Still open.** With memory for 6, which is the least that a healthy hall needs, 120 to 180 are lost. Such a builder cannot work off the backlog of any wait. Waiting less would cost the module in a short pause, and was not tried.
 
 **Cost.** With full builders, a pause of module 0 costs its module up to `takeover_s` sooner, as one of any other module already did.

@@ -25,7 +25,9 @@ void FrontendWatch::on_attempt(TrainKey train, Duration age, ModuleSet awaited) 
     state.asked = host_.now();
     state.asked_for = train;
     // The others offer it only once they have given module 0 its time to choose.
-    state.due = state.asked - std::clamp(age, 0ns, times_.takeover);
+    // That must leave a healthy front-end a lease to answer in.
+    const Duration most = std::clamp(buffer_ - buffer_ / 3 - times_.lease, 0ns, times_.takeover);
+    state.due = state.asked - std::clamp(age, 0ns, most);
   }
 }
 
