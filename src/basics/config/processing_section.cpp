@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/crc.h"
 #include "config/units.h"
 
 namespace trainline {
@@ -67,6 +68,28 @@ void read_processing(Section& section, const fs::path& folder, Config& config) {
     section.fail("stages", fmt::format("there may be at most {}", kMaxStages));
   }
   section.refuse_unread();
+}
+
+std::map<std::string, std::string> processing_keys(const ProcessingConfig& processing, Role role) {
+  if (role == Role::frontend || role == Role::device_server) return {};
+  const Conversion& conversion = processing.conversion;
+  std::map<std::string, std::string> keys{
+      {"adu_per_photon", fmt::format("{}{}", conversion.adu_per_photon,
+                                     processing.unstated.gain ? " by default" : "")},
+      {"common_mode", fmt::format("{}", conversion.common_mode)},
+      {"ceiling_adu", fmt::format("{}", conversion.ceiling_adu)}};
+  if (role == Role::storage) {
+    keys["gain_file"] = processing.gain_file.filename();
+    keys["gain_dataset"] = processing.gain_dataset;
+  } else if (role == Role::builder) {
+    std::string stages;
+    for (const auto& [name, plugin, options] : processing.stages) {
+      stages += fmt::format("{}\n{}\n{}\n", name, plugin.filename().string(), options);
+    }
+    keys["stages"] = fmt::format("{:08x}", crc32c(std::as_bytes(std::span(stages))));
+    keys["stage_deadline_s"] = fmt::format("{}", to_seconds(processing.stage_deadline));
+  }
+  return keys;
 }
 
 }  // namespace trainline

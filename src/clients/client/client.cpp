@@ -9,6 +9,7 @@
 #include "client/constants/constants_control.h"
 #include "client/constants/constants_import.h"
 #include "client/fetch/fetch.h"
+#include "client/nodes/membership.h"
 #include "client/runs/copy_wait.h"
 #include "client/runs/export_control.h"
 #include "client/runs/label_control.h"
@@ -229,6 +230,9 @@ void require_operator(const Config& config) {
 Run Client::start_run(const RunRequest& request) const {
   require_sense(request, config_.detector.shape);
   const Config present = present_config(config_);
+  if (request.processing == Processing::photons || request.keep != Keep::all) {
+    require_same_processing(present);
+  }
   Call call(config_, watcher_);
   Session& session = call.session;
   const double also_keep = request.also_keep.value_or(request.keep == Keep::spots ? 1 : 0);

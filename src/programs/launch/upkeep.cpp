@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "config/processing_section.h"
 #include "config/roster.h"
 #include "launch/drain_mark.h"
 #include "launch/roles.h"
@@ -56,6 +57,7 @@ void Upkeep::describe(nlohmann::json& status) {
   status["version"] = TRAINLINE_VERSION;
   status["config"] = config_.file.string();
   status["roster"] = std::to_string(roster_of(config_).fingerprint());
+  status["processing"] = processing_keys(config_.processing, self_.role);
   if (!reload_refusal_.empty()) status["reload_refusal"] = reload_refusal_;
   // A storage node reads its folder's label, and says more.
   const bool keeps_data = self_.role == Role::control || self_.role == Role::device_server;

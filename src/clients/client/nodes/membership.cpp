@@ -14,6 +14,7 @@
 #include "client/nodes/duty_control.h"
 #include "client/nodes/status.h"
 #include "client/runs/run_facts.h"
+#include "config/processing_section.h"
 #include "config/roster.h"
 #include "config/survival.h"
 
@@ -225,6 +226,20 @@ bool has_other_devices(const Config& config, const NodeStatus& status) {
   return status.fields.value("device_tables", tables) != tables;
 }
 
+// Empty if the node has this file's [processing], or has not said.
+std::string misfit_of_processing(const Config& config, const NodeStatus& status) {
+  const auto own = processing_keys(config.processing, status.node.role);
+  const auto theirs = status.fields.value("processing", own);
+  std::vector<std::string> keys;
+  for (const auto& [key, value] : own) {
+    if (!theirs.contains(key) || theirs.at(key) != value) keys.push_back("processing." + key);
+  }
+  if (keys.empty()) return {};
+  return fmt::format(
+      "it differs from this file in {}; copy this file to each machine, and restart the hall",
+      fmt::join(keys, ", "));
+}
+
 // The roster goes by way of the catalog. A device server must claim its new devices, and start
 // their drivers.
 void await_changes(const Config& config, std::vector<NodeStatus>& statuses) {
@@ -276,6 +291,8 @@ ReloadReport reload_hall(const Config& config) {
           "it if device_servers has changed");
     } else if (status.fields.contains("device_shortfall")) {
       fail(status.fields["device_shortfall"].get<std::string>());
+    } else if (const std::string misfit = misfit_of_processing(config, status); !misfit.empty()) {
+      fail(misfit);
     } else {
       report.reloaded.push_back(status.node);
     }
@@ -288,6 +305,21 @@ bool needs_reload(const Config& config) {
   return std::ranges::any_of(ask_role(config, Role::control, 300ms), [&](const NodeStatus& status) {
     return status.fields.value("roster", roster) != roster || has_other_devices(config, status);
   });
+}
+
+void require_same_processing(const Config& config) {
+  // One silent node must not hold up a start for long.
+  std::vector<NodeStatus> controls = ask_role(config, Role::control, 300ms);
+  if (2 * std::ranges::count_if(controls, &NodeStatus::answered) <= std::ssize(controls)) {
+    controls = ask_role(config, Role::control);
+  }
+  for (const NodeStatus& status : controls) {
+    const std::string misfit = misfit_of_processing(config, status);
+    if (misfit.empty()) continue;
+    throw ClientError(Kind::refused,
+                      fmt::format("this run cannot be undone, and {} has older or other keys: {}",
+                                  node_name(status.node), misfit));
+  }
 }
 
 void drain_node(const Config& config, NodeId node, const Watcher& watcher) {

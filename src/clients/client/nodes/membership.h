@@ -20,6 +20,8 @@ struct ReloadReport {
 ReloadReport reload_hall(const Config& config);
 // Whether a control node runs with other nodes or hosts than `config` has.
 bool needs_reload(const Config& config);
+// Refused if a control node, which would give a run its settings, would count photons otherwise.
+void require_same_processing(const Config& config);
 
 // Returns once the node may be switched off. The drain goes on if this call is cut short.
 // Refused if the others of its role could not do without it.
