@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/erase.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <charconv>
 #include <cmath>
@@ -57,6 +58,14 @@ std::optional<double> take_number(std::string_view& text) {
   if (error != std::errc{} || !std::isfinite(number)) return std::nullopt;
   text.remove_prefix(end - text.data());
   return number;
+}
+
+// The value of one of kMaskingKeys. Nothing if it has none that CrystFEL would read.
+std::optional<double> masking_value(std::string_view field, std::string_view text) {
+  if (field == "no_index" && boost::iequals(text, "true")) return 1;
+  if (field == "no_index" && boost::iequals(text, "false")) return 0;
+  const std::optional<double> value = take_number(text);
+  return text.empty() ? value : std::nullopt;
 }
 
 // One panel's keys, with those that stood at the top level when it was first mentioned.
@@ -151,8 +160,9 @@ class Panels {
     if (!places_pixels(key, field, value)) return;
     const Value& first = own_.try_emplace(key, value).first->second;
     if (first.text != value.text) {
-      idle_[first.line] =
-          fmt::format("{}: has another value in line {}; remove one of them", key, value.line);
+      idle_[first.line] = {
+          field,
+          fmt::format("{}: has another value in line {}; remove one of them", key, value.line)};
     }
     panel->second.values[field] = value;
   }
@@ -176,6 +186,12 @@ class Panels {
     std::erase_if(bad_regions_, [&](const auto& named) {
       const Keys& region = named.second;
       try {
+        for (const std::string& key : region.values | std::views::keys) {
+          if (key != "panel" && std::ranges::count(kShadowKeys, key) == 0 &&
+              std::ranges::count(kBoxKeys, key) == 0) {
+            region.fail(key, "is not a key of a bad region");
+          }
+        }
         for (const char* key : is_shadow(region) ? kShadowKeys : kBoxKeys) {
           static_cast<void>(region.number(key));
         }
@@ -192,10 +208,18 @@ class Panels {
   }
 
   void refuse_idle_lines() const {
-    if (!idle_.empty()) fail(idle_.begin()->first, idle_.begin()->second);
+    for (const auto& [line, idle] : idle_) {
+      if (std::ranges::count(kMaskingKeys, idle.field) == 0) fail(line, idle.cause);
+      fmt::print(stderr, "{}:{}: {}. This line masks nothing\n", file_, line, idle.cause);
+    }
   }
 
  private:
+  struct IdleLine {
+    std::string field;
+    std::string cause;
+  };
+
   [[noreturn]] void fail(std::size_t line, std::string_view cause) const {
     throw ConfigError(fmt::format("{}:{}: {}", file_, line, cause));
   }
@@ -204,15 +228,20 @@ class Panels {
     if (!places_pixels(key, key, value)) return;
     if (defaults_.contains(key) && defaults_.at(key).text == value.text) return;
     defaults_[key] = value;
-    idle_[value.line] = fmt::format(
-        "{0}: holds for no panel; give it once before the panels that it is for, or as PANEL/{0}",
-        key);
+    idle_[value.line] = {key, fmt::format("{0}: holds for no panel; give it once before the panels "
+                                          "that it is for, or as PANEL/{0}",
+                                          key)};
   }
 
   [[nodiscard]] bool places_pixels(const std::string& key, const std::string& field,
                                    const Value& value) const {
     if (std::ranges::count(kPlacingKeys, field) != 0) return true;
-    if (std::ranges::count(kMaskingKeys, field) != 0) return true;
+    if (std::ranges::count(kMaskingKeys, field) != 0) {
+      if (masking_value(field, value.text)) return true;
+      fmt::print(stderr, "{}:{}: {}: must be {}a number; so it masks nothing\n", file_, value.line,
+                 key, field == "no_index" ? "true, false or " : "");
+      return false;
+    }
     if (field.starts_with("mask") && field.ends_with("_file")) {
       fmt::print(stderr,
                  "{}:{}: {} masks nothing; give that mask to `trainline constants import`\n", file_,
@@ -234,7 +263,7 @@ class Panels {
   std::map<std::string, Value> own_;  // The first line of each PANEL/KEY.
   std::map<std::string, Keys> panels_;
   std::map<std::string, Keys> bad_regions_;
-  std::map<std::size_t, std::string> idle_;  // By line, why it has had no effect so far.
+  std::map<std::size_t, IdleLine> idle_;  // By line, those that have had no effect so far.
 };
 
 Panels read_panels(std::istream& in, const std::string& file) {
@@ -323,12 +352,11 @@ Box box_of(const Keys& keys) {
 std::vector<Box> bad_boxes_of(const Keys& panel, const Panels& lines) {
   const Box all = box_of(panel);
   std::vector<Box> boxes;
-  if (panel.values.contains("no_index") && panel.text("no_index") != "false" &&
-      (panel.text("no_index") == "true" || panel.number("no_index") != 0)) {
-    return {all};
-  }
-  if (panel.values.contains("mask_edge_pixels")) {
-    const double inward = panel.number("mask_edge_pixels") - 1;
+  const auto value_of = [&](const std::string& key) {
+    return panel.values.contains(key) ? masking_value(key, panel.text(key)).value_or(0) : 0;
+  };
+  if (value_of("no_index") != 0) return {all};
+  if (const double inward = value_of("mask_edge_pixels") - 1; inward >= 0) {
     boxes = {{all.min_ss, all.min_ss + inward, all.min_fs, all.max_fs},
              {all.max_ss - inward, all.max_ss, all.min_fs, all.max_fs},
              {all.min_ss, all.max_ss, all.min_fs, all.min_fs + inward},

@@ -99,6 +99,24 @@ TEST(GeometryFile, TakesRepeatsOverriddenDefaultsAndKeysThatPlaceNothing) {
   }
 }
 
+TEST(GeometryFile, NamesAMaskThatHasNoEffectAndGoesOn) {
+  const std::pair<const char*, const char*> kMistakes[] = {
+      {"a/no_index = yes", "a.geom:14: a/no_index: must be true, false or a number"},
+      {"a/mask_edge_pixels = two", "a.geom:14: a/mask_edge_pixels: must be a number"},
+      {"no_index = 0", "a.geom:14: no_index: holds for no panel"},
+      {"mask_edge_pixels = 2", "a.geom:14: mask_edge_pixels: holds for no panel"},
+      {"a/mask_edge_pixels = 1\na/mask_edge_pixels = 0", "has another value in line 15"},
+      {"bad/min_fs = 0\nbad/max_fs = 3\nbad/min_ss = 0\nbad/max_ss = 3\nbad/pannel = a",
+       "a.geom:18: bad/pannel: is not a key of a bad region"}};
+  for (const auto& [lines, note] : kMistakes) {
+    testing::internal::CaptureStderr();
+    EXPECT_NO_THROW(EXPECT_TRUE(read(kTwoChips + lines) == read(kTwoChips)) << lines);
+    EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr(note));
+  }
+  EXPECT_TRUE(read(kTwoChips + "a/no_index = True") == read(kTwoChips + "a/no_index = 1"));
+  EXPECT_EQ(read(kTwoChips + "a/no_index = True").bad_areas.size(), 1U);
+}
+
 TEST(Panels, APartialReadoutHasTheSeamInItsMiddle) {
   const std::vector chips = chips_of(Sensor::jungfrau, {.rows = 256, .cols = 1024});
   ASSERT_EQ(chips.size(), 8U);
