@@ -33,7 +33,9 @@ Exit export_run(const Invocation& invocation, RunId id, const std::string& dir) 
                           count_text(trains, "train"),
                           bytes_text(static_cast<double>(run.stored_bytes)), folder.string()));
     if (std::error_code out_of_reach; fs::exists(folder / "changed", out_of_reach)) {
-      print_now("Files that had been edited or damaged, now or earlier, are in its changed/.\n");
+      print_now(
+          "Files that had been edited or damaged, or could not be renewed, now or earlier, are in "
+          "its changed/.\n");
     }
   }
   return Exit::done;

@@ -117,6 +117,17 @@ void put_back_unlisted(const fs::path& place, const fs::path& folder, const Mani
                            " is in the way, and is not as Trainline left it; move it elsewhere");
 }
 
+// Returns where it is now, from `folder`.
+std::string move_to_changed(const fs::path& folder, const std::string& name) {
+  fs::path place = fs::path("changed") / name;
+  for (unsigned copy = 2; fs::exists(folder / place); ++copy) {
+    place = fs::path("changed") / std::to_string(copy) / name;
+  }
+  move_file(folder / name, folder / place);
+  sync_folder((folder / place).parent_path());
+  return place;
+}
+
 // Does all its reading when it is made, so that the files then change places in a moment.
 class Replacement {
  public:
@@ -196,14 +207,8 @@ fs::path drafts_folder(const fs::path& folder, RunId id) {
 }
 
 std::string set_aside(const fs::path& folder, const std::string& name) {
-  fs::path place = fs::path("changed") / name;
-  for (unsigned copy = 2; fs::exists(folder / place); ++copy) {
-    place = fs::path("changed") / std::to_string(copy) / name;
-  }
-  move_file(folder / name, folder / place);
-  sync_folder((folder / place).parent_path());
   return fmt::format("{} was edited, damaged or written by an earlier release. It is now {}.", name,
-                     place.string());
+                     move_to_changed(folder, name));
 }
 
 Notes publish_drafts(const fs::path& folder, RunId id, const std::vector<FileSum>& drafts,
@@ -298,6 +303,10 @@ std::vector<FileSum> renew_descriptions(const fs::path& folder, const std::vecto
       continue;
     if (find_change(folder, old)) {
       notes.push_back(set_aside(folder, old.name));
+    } else if (drafts.empty()) {
+      // It may name frames that have been replaced since, so it cannot stay.
+      notes.push_back(fmt::format("{} could not be renewed. It is now {}.", old.name,
+                                  move_to_changed(folder, old.name)));
     } else {
       fs::remove(folder / old.name);
     }

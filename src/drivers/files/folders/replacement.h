@@ -43,7 +43,7 @@ enum class Edits : std::uint8_t { stay, are_set_aside };
 
 // Moves the drafts that describe the frames to crystallography programs into the folder, and
 // returns their sums. `listed` are the sums of those that were written before. A file that the user
-// has edited is set aside in any case if it is out of date.
+// has edited is set aside in any case if it is out of date. Without drafts, all are.
 std::vector<FileSum> renew_descriptions(const std::filesystem::path& folder,
                                         const std::vector<std::filesystem::path>& drafts,
                                         const std::vector<FileSum>& listed, Edits edits,
