@@ -60,3 +60,15 @@ def test_an_export_sets_an_edited_geometry_aside_and_says_so(rig):
     assert "changed/" in hall.cli("export", run, folder, as_json=False).ok().out
     assert (folder / "changed" / geometry.name).read_text() == edited
     hall.cli("verify", folder).ok()
+
+
+def test_an_export_does_not_take_its_own_tables_for_edited(rig):
+    (hall, run), folder = with_run(rig), rig.folder / "out"
+    hall.cli("export", run, folder).ok()
+    hall.cli("run", "edit", run, "--sample", "salt").ok()
+    hall.cli("export", run, folder).ok()
+    assert not (folder / "changed").exists()
+    (ledger,) = folder.glob("*DA02*")
+    ledger.write_bytes(edited := ledger.read_bytes() + b"mine")
+    hall.cli("export", run, folder).ok()
+    assert (folder / "changed" / ledger.name).read_bytes() == edited

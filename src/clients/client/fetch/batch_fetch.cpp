@@ -114,6 +114,11 @@ bool BatchFetch::publish() {
         return std::ranges::count(*intact_.result(), draft.name, &FileSum::name) != 0;
       });
     }
+    // A batch that is written whether or not it is there comes without its files.
+    if (const auto same = context_.manifest.batches.find(batch_.id());
+        listed_.empty() && same != context_.manifest.batches.end() && same->second.files) {
+      listed_ = *same->second.files;
+    }
     published_.start(context_.session.host(), [folder = context_.folder, run = context_.run, drafts,
                                                listed = listed_, lock = context_.writer] {
       return publish_drafts(folder, run, drafts, listed);
