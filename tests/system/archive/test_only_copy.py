@@ -9,6 +9,7 @@ from dataclasses import replace
 
 import archives
 import expect
+import h5py
 import pytest
 from archives import FRAMES, await_archived, damage_last_train, fetched, frames_in, free, record
 
@@ -22,6 +23,17 @@ def with_freed_run(rig):
     frames = fetched(hall, record(hall), rig.folder / "before")
     free(hall, 1)
     return hall, archive / "r0001", frames
+
+
+def chunks_by_train(path):
+    with h5py.File(path) as file:
+        (source,) = file["INSTRUMENT/HLS_DET_AGIPD1M-1/DET"].values()
+        data, trains = source["image/data"].id, {}
+        for number in range(data.get_num_chunks()):
+            place = data.get_chunk_info(number).chunk_offset
+            train = source["image/trainId"][place[0]].item()
+            trains.setdefault(train, []).append(data.read_direct_chunk(place))
+    return sorted(trains.items())
 
 
 def copy_nodes(hall, source, target, roles=("control", "storage")):
@@ -52,9 +64,12 @@ def test_a_damaged_only_copy_stays_in_its_place_and_costs_no_other_file(rig):
         reply = hall.cli(command, 1, folder)
         assert (reply.code, f"{damaged.name} is damaged" in reply.text) == (1, True), reply.text
         assert before == {path: path.read_bytes() for path in folder.glob(FRAMES)}
-    assert hall.cli("fetch", 1, rig.folder / "rest").code == 1
-    del frames[damaged.name]
-    assert frames_in(rig.folder / "rest") == frames
+    assert json.loads(hall.cli("verify", 1).out)["unreadable_trains"] == 1
+    rest = rig.folder / "rest"
+    for _ in range(2):
+        assert hall.cli("fetch", 1, rest).code == 1
+        assert frames_in(rest) | {damaged.name: frames[damaged.name]} == frames
+        assert chunks_by_train(rest / damaged.name) == chunks_by_train(damaged)[:-1]
 
 
 @pytest.mark.parametrize("when", ["before it is archived", "before it is freed"])

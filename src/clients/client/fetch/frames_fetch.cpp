@@ -7,11 +7,11 @@
 #include "catalog/exports.h"
 #include "client/fetch/batch_fetch.h"
 #include "client/fetch/file_lane.h"
+#include "client/fetch/folder_copy.h"
 #include "client/runs/ledger_pages.h"
 #include "client/runs/run_facts.h"
 #include "client/verify/freed_audit.h"
 #include "files/names.h"
-#include "files/store/seal.h"
 #include "protocol/transfer/bundle.h"
 #include "storage/share.h"
 
@@ -21,51 +21,12 @@ namespace {
 // Bounds the requests that storage nodes must queue. Tiny trains share theirs, so more may go.
 constexpr std::size_t kMostTrainsInFlight = 32;
 
-using Folders = std::vector<std::filesystem::path>;
-
 // Why a train cannot be read from a folder.
 struct Flaw {
   ModuleSet modules;
   std::string cause;
+  std::optional<TrainId> only_train;  // If the file's other trains may be sound.
 };
-
-// Throws the cause, unless it is the piece of the verdict.
-Piece read_copy(const std::filesystem::path& folder, const std::string& name, FileKey key,
-                const Verdict& verdict) {
-  if (!std::filesystem::is_directory(folder)) {
-    throw std::runtime_error(
-        "this machine finds no such folder; it is not mounted here, or has been moved or removed");
-  }
-  if (!stamp_of(folder / name)) throw std::runtime_error(name + " is missing there");
-  const DiskFile file(folder / name, DiskFile::Mode::read_only);
-  const std::optional<Seal> seal = read_seal(file, key);
-  if (!seal) throw std::runtime_error(name + " is damaged: its index fails its checksum");
-  const Log log = seal->log();
-  const auto found = log.records.find(verdict.key(key.range, key.part));
-  if (found == log.records.end()) {
-    throw std::runtime_error(name + " has other trains than the ledger");
-  }
-  const auto piece = read_record(file, found->second.piece_offset(), found->second.info);
-  if (!piece || piece->info.digest != verdict.pieces[key.part.index]) {
-    throw std::runtime_error(
-        fmt::format("{} is damaged: train {} fails its checksum", name, raw(verdict.train)));
-  }
-  return *piece;
-}
-
-// From the first of these folders that has it. Throws what is wrong in the first.
-Piece read_any_copy(const Folders& folders, const std::string& name, FileKey key,
-                    const Verdict& verdict) {
-  std::exception_ptr first;
-  for (const std::filesystem::path& folder : folders) {
-    try {
-      return read_copy(folder, name, key, verdict);
-    } catch (const std::runtime_error&) {
-      if (!first) first = std::current_exception();
-    }
-  }
-  std::rethrow_exception(first);
-}
 
 // A train's pieces from fetched folders. If it throws, `suspects` are the modules that it is about.
 RangeReader::Pieces read_copies(const Folders& folders, const std::vector<FileSum>& files,
@@ -128,6 +89,7 @@ class FramesFetch final : public BatchFetch {
   bool try_next_archive();
   [[nodiscard]] bool is_hopeless(const Verdict& verdict) const;
   void give_up_on(const Verdict& verdict);
+  void leave_out(TrainId train, ModuleSet modules, const std::string& cause);
   [[nodiscard]] std::string why_lost(const Verdict& verdict) const;
   void report_gaps();
   void give_up_on_archive();
@@ -276,10 +238,12 @@ void FramesFetch::ask_folders(Folders folders, std::vector<FileSum> files, const
        modules = wanted_of(verdict)] {
         *pieces = read_copies(folders, files, verdict, modules, *suspects);
       },
-      [pieces, suspects, flaw = flaw_,
+      [pieces, suspects, flaw = flaw_, id = verdict.train,
        done = train.pieces.expect()](const std::exception_ptr& failure) {
         try {
           if (failure) std::rethrow_exception(failure);
+        } catch (const DamagedTrain& error) {
+          *flaw = {*suspects, error.what(), id};
         } catch (const std::exception& error) {
           *flaw = {*suspects, error.what()};
         }
@@ -392,14 +356,20 @@ bool FramesFetch::is_hopeless(const Verdict& verdict) const {
 void FramesFetch::give_up_on(const Verdict& verdict) {
   ModuleSet lost = without_copy(verdict);
   if (lost.empty()) lost = wanted_of(verdict);
+  leave_out(verdict.train, lost, why_lost(verdict));
+}
+
+void FramesFetch::leave_out(TrainId train, ModuleSet modules, const std::string& cause) {
   written_.whole = false;
-  given_up_[verdict.train] = given_up_[verdict.train] | lost;
-  for (const unsigned module : lost.members()) {
+  given_up_[train] = given_up_[train] | modules;
+  for (const unsigned module : modules.members()) {
     Gap& gap = gaps_[module];
-    if (gap.trains == 0) gap = {.first = verdict.train, .cause = why_lost(verdict)};
+    if (gap.trains == 0 || train < gap.first) {
+      gap.first = train;
+      gap.cause = cause;
+    }
     ++gap.trains;
-    gap.first = std::min(gap.first, verdict.train);
-    gap.last = std::max(gap.last, verdict.train);
+    gap.last = std::max(gap.last, train);
   }
 }
 
@@ -438,13 +408,19 @@ void FramesFetch::report_gaps() {
 }
 
 void FramesFetch::give_up_on_archive() {
+  const std::string where =
+      fmt::format("in the archive at {}, but {}", archive_.value().front().string(), flaw_->cause);
+  // A file with a gap does not take the place of a listed one, and an export has no use for it.
+  const auto listed = context().manifest.batches.find(batch().id());
+  const bool is_listed = listed != context().manifest.batches.end() && listed->second.files;
+  if (const auto train = flaw_->only_train; train && context().writer && !is_listed) {
+    return leave_out(*train, flaw_->modules, "has been freed, and is " + where);
+  }
   for (const unsigned module : flaw_->modules.members()) lanes_.erase(module);
   if (lanes_.empty()) collected_ = saved_.size();
   written_.whole = false;
-  report_.losses.push_back(
-      fmt::format("the hall has freed {}, which are in the archive at {}, but {}",
-                  trains_of(session_.run(range_.run), range_.index),
-                  archive_.value().front().string(), flaw_->cause));
+  report_.losses.push_back(fmt::format("the hall has freed {}, which are {}",
+                                       trains_of(session_.run(range_.run), range_.index), where));
 }
 
 ModuleSet FramesFetch::wanted_of(const Verdict& verdict) const {

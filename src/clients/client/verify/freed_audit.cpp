@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "catalog/exports.h"
+#include "client/fetch/folder_copy.h"
 #include "files/folders/range_files.h"
 #include "files/names.h"
 
@@ -37,6 +38,16 @@ Flaws find_flaws(const fs::path& folder, const RangeFiles& files, RangeFiles::De
       {fmt::format("the trains that the hall no longer has are in the archive at {0}, which this "
                    "machine cannot read ({1}); run `trainline verify {0}` where it is mounted",
                    folder.string(), error.what())}};
+}
+
+bool is_readable(const Folders& folders, const RangeFiles& files, const Verdict& verdict,
+                 ModuleSet modules) try {
+  for (const unsigned module : (modules & verdict.present()).members()) {
+    read_any_copy(folders, files.name_of(module), {files.range(), module_part(module)}, verdict);
+  }
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
 }
 
 // Nobody is told to keep an export or a former archive, so a copy there does not make all well.
@@ -81,25 +92,29 @@ FreedAudit::FreedAudit(Session& session, RangeKey range, const LedgerBlock& verd
     folders.emplace_back(folder, is_meant_to_keep(session, range, folder));
   }
   std::ranges::stable_partition(folders, [](const auto& folder) { return folder.second; });
-  findings_.start(
-      session.host(), [folders, read_all, files = RangeFiles(run, range.index, verdicts)] {
-        Findings findings;
-        using enum RangeFiles::Depth;
-        ModuleSet lacking = files.modules();
-        for (const auto& [folder, is_keeper] : folders) {
-          const Flaws flaws = find_flaws(folder, files, read_all ? every_byte : index);
-          if (findings.shortfalls.empty() || (is_keeper && flaws.causes.empty())) {
-            findings.shortfalls = flaws.causes;
-          } else if (!(lacking - flaws.modules).empty()) {
-            findings.shortfalls.push_back(
-                fmt::format("keep {}, which has files that the archive lacks", folder.string()));
-          }
-          lacking = lacking & flaws.modules;
-          if (flaws.causes.empty()) break;
-        }
-        findings.is_readable = lacking.empty();
-        return findings;
-      });
+  findings_.start(session.host(), [folders, read_all,
+                                   files = RangeFiles(run, range.index, verdicts)] {
+    Findings findings;
+    using enum RangeFiles::Depth;
+    ModuleSet lacking = files.modules();
+    for (const auto& [folder, is_keeper] : folders) {
+      const Flaws flaws = find_flaws(folder, files, read_all ? every_byte : index);
+      if (findings.shortfalls.empty() || (is_keeper && flaws.causes.empty())) {
+        findings.shortfalls = flaws.causes;
+      } else if (!(lacking - flaws.modules).empty()) {
+        findings.shortfalls.push_back(
+            fmt::format("keep {}, which has files that the archive lacks", folder.string()));
+      }
+      lacking = lacking & flaws.modules;
+      if (flaws.causes.empty()) break;
+    }
+    const auto paths = folders | std::views::keys;
+    const Folders all(paths.begin(), paths.end());
+    findings.unreadable_trains = std::ranges::count_if(files.saved(), [&](const Verdict& verdict) {
+      return !is_readable(all, files, verdict, lacking);
+    });
+    return findings;
+  });
 }
 
 }  // namespace trainline

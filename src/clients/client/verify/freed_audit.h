@@ -13,7 +13,7 @@ class FreedAudit {
  public:
   struct Findings {
     std::vector<std::string> shortfalls;
-    bool is_readable = false;  // If need be, from other folders than the archive.
+    std::uint64_t unreadable_trains = 0;  // Even from other folders than the archive.
   };
 
   // Without `read_all`, it takes the archive's word.

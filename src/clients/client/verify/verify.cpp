@@ -118,8 +118,8 @@ class Verification {
       ++report_.trains;
       ++report_.freed_trains;
       report_.bytes += stored_bytes(verdict);
-      if (!findings->is_readable) ++report_.unreadable_trains;
     }
+    report_.unreadable_trains += findings->unreadable_trains;
     for (const std::string& shortfall : findings->shortfalls) note(shortfall);
     return true;
   }
