@@ -9,6 +9,7 @@
 #include "client/nodes/status.h"
 #include "client/nodes/survival.h"
 #include "launch/lock.h"
+#include "net/another_release.h"
 
 namespace trainline {
 namespace {
@@ -111,6 +112,8 @@ class Startup {
         report_.ready.push_back(node);
       } else if (!ours && !running && started_.contains(node)) {
         report_.failures.push_back(node_name(node) + " was stopped while starting");
+      } else if (running && status.fields.value("cause", "").starts_with(net::kAnotherRelease)) {
+        report_.failures.push_back(explain(status));
       } else if (!ours && running && status.state != NodeState::starting &&
                  status.state != NodeState::down) {
         report_.waiting.push_back(explain(status));

@@ -3,7 +3,7 @@
 import json
 import socket
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 
 from halls import need_privileges
 
@@ -35,17 +35,48 @@ def test_doctor_exits_while_a_disk_hangs(rig):
     assert found["level"] == "problem" and "hangs" in found["fix"]
 
 
+def greet(server):
+    """As a node of protocol version 1."""
+    with server.accept()[0] as call:
+        hello = call.recv(28, socket.MSG_WAITALL)
+        call.sendall(hello[:8] + (1).to_bytes(4, "little") + hello[12:])
+
+
 def test_status_names_a_node_of_another_release(rig):
     hall = configure(rig)
     port = hall.cli.status()["builder-0"]["ports"][0]
-
-    def greet(server):
-        with server.accept()[0] as call:
-            hello = call.recv(28, socket.MSG_WAITALL)
-            call.sendall(hello[:8] + (1).to_bytes(4, "little") + hello[12:])
 
     with socket.create_server(("127.0.0.1", port)) as server, ThreadPoolExecutor() as pool:
         server.settimeout(30)
         pool.submit(greet, server)
         node = hall.cli.status()["builder-0"]
     assert node["state"] == "unresponsive" and "another release" in node["warnings"][0]
+
+
+def test_up_fails_while_a_node_of_another_release_runs(rig):
+    hall = configure(rig)
+    port = hall.cli.status()["builder-0"]["ports"][0]
+    crc = 0  # A node is known to run by a socket that is named for its data_dir's CRC-64.
+    for byte in f"{hall.folder / 'data'}/".encode():
+        crc ^= byte << 56
+        for _ in range(8):
+            crc = crc << 1 ^ (0x142F0E1EBA9EA3693 if crc >> 63 else 0)
+
+    def greet_all(server):
+        while True:
+            with suppress(ConnectionError):
+                greet(server)
+
+    with (
+        socket.socket(socket.AF_UNIX) as lock,
+        socket.create_server(("127.0.0.1", port)) as server,
+        ThreadPoolExecutor() as pool,
+    ):
+        lock.bind(f"\0trainline/{crc:016x}/builder-0")
+        lock.listen(1024)
+        pool.submit(greet_all, server)
+        try:
+            reply = hall.cli("up", "--detach", "builder-0", as_json=False)
+        finally:
+            server.shutdown(socket.SHUT_RDWR)
+    assert reply.code == 1 and "another release" in reply.err, reply
