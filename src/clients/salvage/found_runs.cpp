@@ -61,8 +61,9 @@ std::vector<const Catalog*> FoundRuns::copies_with(const FoundRun& run) const {
 
 void FoundRuns::search(const fs::path& folder) try {
   if (const std::optional<RunId> id = parse_run_folder_name(folder.filename().native())) {
-    if (!fs::exists(folder / kManifestName)) add_run_folder(*id, fs::canonical(folder));
-    return;
+    if (fs::exists(folder / kManifestName)) return;
+    // It is searched too, since a backup's folder may have such a name.
+    add_run_folder(*id, fs::canonical(folder));
   }
   if (folder.filename() == "lost+found" || !searched_.insert(fs::canonical(folder)).second) return;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {

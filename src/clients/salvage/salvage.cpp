@@ -84,7 +84,10 @@ class RunSalvage {
     require_one_run(newest);
     run_.last = std::max(run_.last, newest);
     reckon_ranges();
-    if (run_.tally.lost != run_.tally.total()) fetch();
+    // The ledger of a source that sent nothing is all that it adds to its run.
+    const bool was_silent =
+        is_track(run_.id) && report_.fetched.losses.empty() && report_.fetched.notes.empty();
+    if (was_silent || run_.tally.lost != run_.tally.total()) fetch();
   }
 
  private:
@@ -310,9 +313,11 @@ RunUid uid_of_its_run(const FoundRuns& all, const FoundRun& found) {
 
 void require_apart(const FoundRuns& found, const fs::path& to) {
   const fs::path target = fs::weakly_canonical(fs::absolute(to) / "run");
-  if (is_an_archive(target.parent_path())) {
+  for (fs::path above = target; above.has_relative_path();) {
+    above = above.parent_path();
+    if (!is_an_archive(above)) continue;
     throw ClientError(ClientError::Kind::bad_request,
-                      to.string() + " is an archive, which only its hall may write");
+                      above.string() + " is an archive, which only its hall may write");
   }
   for (const FoundRun& run : found.runs) {
     for (const fs::path& folder : run.folders) {

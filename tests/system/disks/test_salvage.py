@@ -306,3 +306,21 @@ def test_a_salvage_that_lacks_modules_is_no_proof_for_a_deletion(rig):
     assert salvage(hall, backup, code=1)[run]["partial"] == 8
     hall.start()
     assert hall.cli("run", "delete", run, "--yes").one()["archived"] is False
+
+
+def test_a_backup_is_searched_although_it_is_named_like_a_run(rig):
+    hall, data = unpack(rig)
+    expected = salvage(hall, data)
+    shutil.rmtree(hall.folder / "out")
+    assert salvage(hall, data.rename(data.with_name("r2024"))) == expected
+
+
+@pytest.mark.parametrize("inside", ["new", "r0002", "new/deeper"])
+def test_nothing_is_salvaged_to_a_folder_inside_an_archive(rig, inside):
+    hall, data = unpack(rig)
+    (archive := rig.folder / "archive").mkdir()
+    label = {"trainline_archive": 1, "hall": "1", "archive": "1"}
+    (archive / "archive.json").write_text(json.dumps(label))
+    reply = hall.cli("salvage", data, "--to", archive / inside)
+    assert reply.code == 2 and "is an archive" in reply.err, reply
+    assert [path.name for path in archive.iterdir()] == ["archive.json"]

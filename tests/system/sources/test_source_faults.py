@@ -138,6 +138,16 @@ def test_a_salvaged_run_is_whole_without_a_source_that_never_sent(rig):
     assert salvaged.complete and salvaged.sources[EVENTS] == (run.first_train,)
 
 
+def test_salvage_writes_the_ledger_of_a_source_that_sent_nothing(rig):
+    hall, connection = start(rig)
+    run = record(connection, 4, names=[EVENTS])
+    run.fetch(fetched := rig.folder / "fetched")
+    hall.kill_everything()
+    hall.cli("salvage", hall.folder / "data", "--to", to := rig.folder / "salvaged").ok()
+    hall.cli("verify", to / "r0001").ok()
+    assert {it.name for it in to.glob("r0001/*.h5")} == {it.name for it in fetched.glob("*.h5")}
+
+
 def test_a_source_that_may_be_very_late_holds_up_only_itself(rig):
     hall, _ = archives.start(rig)
     with hall.cli.config.open("a") as config:
