@@ -12,7 +12,7 @@ from storage.test_exposure import SECOND_MACHINE
 from storage.test_salvage import crash_before_parity
 from storage.test_survival import await_claim, light, on, recorded
 from trainline_check.rig import faults
-from trainline_check.rig.waiting import sleep_until, wait_for
+from trainline_check.rig.waiting import paths_in, sleep_until, wait_for
 
 SOON = "[recovery]\nrepair_after_s = 2\n"
 TWO_MACHINES = "any two storage machines"
@@ -121,6 +121,7 @@ def test_stored_runs_and_their_constants_are_raised_to_a_higher_aim(rig):
     await_claim(hall, run, "any two storage nodes")
     wait_for("the claim", lambda: losses_survived(hall, "node") == 2)
     assert "any two storage nodes" in hall.cli("ledger", run.run, as_json=False).text
+    wait_for("a fourth copy", lambda: len(paths_in(hall.folder, "data/*/runs/*/constants00.*")) > 3)
     faults.kill(hall, "storage-0", "storage-1")
     assert "may not survive" in hall.cli("ledger", run.run, as_json=False).text
     expect.reads_back(hall, run)

@@ -163,14 +163,14 @@ def test_constants_for_one_machine_are_raised_to_a_floor_of_two_nodes(rig):
 def test_constants_that_lie_in_one_rack_spread_before_a_run_must_survive_it(rig):
     hall = rig.start(light(rig, hall_keys=floor_of(2, "machine"), **on(*range(6))))
     recorded(hall, 5)
-    hosts = list(hall.spec.hosts.values())
-    racks = f"[racks]\na = {hosts[:3]}\nb = {hosts[3:]}\n"
-    edit(rig, hall, hall_keys=floor_of(1, "rack"), extra_toml=racks)
-    hall.cli("reload").ok()
 
     def racks_with(dark):
-        return {int(node[-1]) // 3 for node in holders_of_constants(hall, dark)}
+        return {int(node[-1]) // 5 for node in holders_of_constants(hall, dark)}
 
+    hosts = list(hall.spec.hosts.values())
+    racks = f"[racks]\na = {hosts[:5]}\nb = {hosts[5:]}\n"  # They have five copies.
+    edit(rig, hall, hall_keys=floor_of(1, "rack"), extra_toml=racks)
+    hall.cli("reload").ok()
     run = hall.record_when_ready("--trains", 5)
     assert racks_with(1) == {0, 1}
     run.wait()
