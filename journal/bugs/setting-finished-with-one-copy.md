@@ -14,6 +14,8 @@ Deposits name the server's life by a random number that etcd has. So a later lif
 
 Never finishing without a majority had been [tried](device-disk-loss.md). It stops the scripts that the manual of 0.4.0 lets run with one control node.
 
+At first, a server on a backup waited only 0.5 s for any depot, since a backup does not show that it is behind. A model that reviewed this held up the one control node for 4.8 s, and the finished value was lost for good. A depot now gets 5 s while its broker seems to be up (`depot_link_test.cpp`).
+
 ## Test
 
 `test_what_finished_with_one_control_node_left_outlives_the_disk` and `test_a_setting_that_no_control_node_takes_does_not_finish_and_holds_up_no_stop`.

@@ -36,7 +36,9 @@ class Server::Parts {
         was_damaged_(SettingsStore::set_aside_if_damaged(folder / "settings.sqlite")),
         settings_(folder / "settings.sqlite"),
         stop_mark_(config, name, settings_, stored_[StopMark::kOwner], holder_.boot, born_),
-        depots_(config, [this](Outbox out) { bus_->send(std::move(out)); }),
+        depots_(
+            config, [this](Outbox out) { bus_->send(std::move(out)); },
+            [this] { return bus_->brokers_up(); }),
         settings_copy_(config, name, settings_, depots_),
         handover_(config, name, settings_copy_),
         applied_log_(folder / "applied.jsonl"),

@@ -11,6 +11,7 @@ namespace trainline::devices {
 namespace {
 
 constexpr Duration kPatience = 15s;
+constexpr Duration kPatienceForASlowOne = 5s;
 constexpr Duration kDepositAgainAfter = 1s;
 constexpr Duration kAskAgainAfter = 100ms;
 constexpr std::size_t kPartBytes = 256 << 10;  // One value of 64 KiB may come on top.
@@ -52,8 +53,13 @@ std::vector<DepotEntry> DepotLink::collect(std::int64_t life, Duration patience)
   std::unique_lock lock(mutex_);
   std::map<Peer, Inquiry> open;
   for (const Peer& depot : depots()) open[depot] = {++last_id_, life};
-  Instant give_up_at = std::chrono::steady_clock::now() + patience;
-  while (!open.empty() && std::chrono::steady_clock::now() < give_up_at) {
+  Instant last_heard = std::chrono::steady_clock::now();
+  const auto waits = [&, asked = open.size()] {
+    const Duration silence = std::chrono::steady_clock::now() - last_heard;
+    const bool one_is_slow = asked - open.size() < brokers_up_();
+    return silence < patience || (one_is_slow && silence < kPatienceForASlowOne);
+  };
+  while (!open.empty() && waits()) {
     Outbox out;
     for (const auto& [depot, inquiry] : open) {
       inquiries_.try_emplace(inquiry.id);
@@ -67,7 +73,7 @@ std::vector<DepotEntry> DepotLink::collect(std::int64_t life, Duration patience)
       if (answer && !answer->empty()) {
         entries.insert(entries.end(), answer->begin(), answer->end());
         inquiry = {++last_id_, life, entries.back().name};
-        give_up_at = std::chrono::steady_clock::now() + patience;
+        last_heard = std::chrono::steady_clock::now();
       }
       each = answer && answer->empty() ? open.erase(each) : std::next(each);
     }

@@ -19,12 +19,13 @@ class DepotLink {
  public:
   using Done = std::function<void(bool kept)>;
 
-  DepotLink(Config config, std::function<void(Outbox)> send)
-      : send_(std::move(send)), config_(std::move(config)) {}
+  DepotLink(Config config, std::function<void(Outbox)> send, std::function<unsigned()> brokers_up)
+      : send_(std::move(send)), brokers_up_(std::move(brokers_up)), config_(std::move(config)) {}
 
   // Calls `done` once each entry is on the disk of some depot, or none has answered for 15 s.
   void deposit(std::int64_t life, std::vector<DepotEntry> entries, Done done);
   // All that the depots have of that life, but for those that stay silent for `patience`. Blocks.
+  // While more brokers are up than depots have answered, some depot is only slow, and gets 5 s.
   std::vector<DepotEntry> collect(std::int64_t life, Duration patience);
 
   void on_answer(DepotAnswer answer);
@@ -47,6 +48,7 @@ class DepotLink {
   void send_to_all(const Deposit& deposit);
 
   const std::function<void(Outbox)> send_;
+  const std::function<unsigned()> brokers_up_;
   std::mutex mutex_;
   std::condition_variable answered_;
   Config config_;
