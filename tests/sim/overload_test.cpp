@@ -1,5 +1,7 @@
 // 150% of what one stage's ports can carry, in simulated time.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/script.h"
 
 namespace trainline::sim {
@@ -28,6 +30,11 @@ class Overload : public Script {
     // A train then needs 0.9 s to enter a builder, against the hall's 0.63 s. With 24 it would need
     // longer than the buffer lasts, and the ports would not be the limit.
     if (role == Role::builder) plan.config.hall.builders = 6;
+    EXPECT_GE(share_saved(role, plan, 150), 0.9);
+  }
+
+  // Of the capacity, while the beam needs `percent` of it.
+  double share_saved(Role role, const Plan& plan, int percent) {
     Hall& hall = open(plan);
     const Duration period = hall.config.detector.beat.period;
 
@@ -48,7 +55,7 @@ class Overload : public Script {
     rest();
     std::int64_t bytes = 0;
     for (const NodeId node : all(role)) bytes += std::max(sent[node], received[node]);
-    const Duration byte_time = period * 3 / 2 * 24 * std::ssize(all(role)) / bytes;
+    const Duration byte_time = period * percent / 100 * 24 * std::ssize(all(role)) / bytes;
 
     for (const NodeId node : all(role)) hall.machine(node).byte_time = byte_time;
     const auto& run = start(kTrains + 60);
@@ -57,17 +64,34 @@ class Overload : public Script {
     for (const NodeId node : all(role)) hall.machine(node).byte_time = {};
     rest();
 
-    EXPECT_GE(during.complete, kTrains / 1.5 * 0.9);
     EXPECT_LT(run.tally.partial, kTrains * 0.02);
     for (TrainId train = run.first + kTrains + 30; train <= *run.last; ++train) {
       EXPECT_EQ(verdict(run, train).outcome, Outcome::complete) << "3 s after the overload";
     }
+    return static_cast<double>(during.complete) * percent / 100 / kTrains;
   }
 };
+
+class HeavyOverload : public Overload {};
 
 TEST_P(Overload, OfFrontendPortsShedsWholeTrains) { overload(Role::frontend); }
 TEST_P(Overload, OfBuilderPortsShedsWholeTrains) { overload(Role::builder); }
 TEST_P(Overload, OfStoragePortsShedsWholeTrains) { overload(Role::storage); }
+
+// Known issue 3.3. A train needs longer to enter a builder than the buffer lasts.
+TEST_P(Overload, OfManyBuildersPortsWastesLittle) {
+  const double share = share_saved(Role::builder, model(), 150);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 0.9), "share");
+  EXPECT_GE(share, 0.35) << "it has got worse";
+}
+
+// Known issue 3.5.
+TEST_P(HeavyOverload, OfStoragePortsWastesLittle) {
+  const double share = share_saved(Role::storage, model(), 400);
+  fmt::print("saved {:.0f}% of capacity\n", 100 * share);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 0.9), "share");
+  EXPECT_GE(share, 0.6) << "it has got worse";
+}
 
 // Nothing then limits the trains under way, and the last in the queue wait for twice the patience.
 TEST_P(Overload, OfStoragePortsWastesNoBytesWhenMemoryIsAmple) {
@@ -115,6 +139,7 @@ TEST_P(Overload, OfAllReadoutsShedsWholeTrains) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, Overload, kScriptSeeds);
+INSTANTIATE_TEST_SUITE_P(Sim, HeavyOverload, testing::Values(0, 1));
 
 }  // namespace
 }  // namespace trainline::sim

@@ -66,6 +66,27 @@ class SlowProcessors : public Script {
     }
   }
 
+  // The trains that are not complete. `factor` is as for `limit`.
+  std::uint64_t spoiled_by_a_stall_of_storage(Duration lasting, double factor) {
+    const auto trains = static_cast<unsigned>((lasting + 8s) / 1s * kRate);
+    Plan plan = fast_hall(Duration(1s) / kRate);
+    plan.config.hall.builders = 3;
+    plan.config.hall.trains_per_file = 2048;
+    plan.config.hall.builder_memory_bytes = Config().hall.builder_memory_bytes;
+    plan.config.recovery.patience = Config().recovery.patience;
+    Hall& hall = open(plan);
+    const auto& run = start(trains);
+    until_trigger(run.first + kRate);
+    const BlockCounter blocks(hall);
+    limit(hall, blocks, {Role::frontend, Role::builder, Role::storage}, factor);
+    const Fault stall = on_all(hall, Role::storage, pause);
+    crawl(hall, blocks, lasting);
+    stall.heal();
+    crawl(hall, blocks, 6s);
+    until([&] { return run.all_decided(); });
+    return trains - run.tally.complete;
+  }
+
   // A node reads no message for as long as its last work would have taken.
   void crawl(Hall& hall, const BlockCounter& blocks, Duration time) {
     for (const Duration end = world.now() + time; world.now() < end && !world.failed();) {
@@ -102,23 +123,14 @@ TEST_P(SlowProcessors, OfFrontendsShedWholeTrains) { overload(Role::frontend, tr
 
 // The second copies of a stall already take two to three times the usual work.
 TEST_P(SlowProcessors, TakeNewTrainsWhileALongStallOfStorageIsMadeUpFor) {
-  constexpr unsigned kTrains = 28 * kRate;
-  Plan plan = fast_hall(Duration(1s) / kRate);
-  plan.config.hall.builders = 3;
-  plan.config.hall.trains_per_file = 2048;
-  plan.config.hall.builder_memory_bytes = Config().hall.builder_memory_bytes;
-  plan.config.recovery.patience = Config().recovery.patience;
-  Hall& hall = open(plan);
-  const auto& run = start(kTrains);
-  until_trigger(run.first + kRate);
-  const BlockCounter blocks(hall);
-  limit(hall, blocks, {Role::frontend, Role::builder, Role::storage}, 4);
-  const Fault stall = on_all(hall, Role::storage, pause);
-  crawl(hall, blocks, 20s);
-  stall.heal();
-  crawl(hall, blocks, 6s);
-  until([&] { return run.all_decided(); });
-  EXPECT_EQ(run.tally.complete, kTrains);
+  EXPECT_EQ(spoiled_by_a_stall_of_storage(20s, 4), 0U);
+}
+
+// Known issue 2.45.
+TEST_P(SlowProcessors, ThatAreHalfIdleLoseNoTrainToALongStallOfStorage) {
+  const std::uint64_t spoiled = spoiled_by_a_stall_of_storage(6s, 2);
+  fmt::print("{} trains are not complete\n", spoiled);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(spoiled, 0U), "spoiled");
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, SlowProcessors, testing::Values(0));

@@ -157,6 +157,15 @@ class GrantScheduler {
     }
   }
 
+  // Whether the sender waits for a grant, or bytes that were granted before its own are still due.
+  [[nodiscard]] bool is_in_line(NodeId node) const {
+    const auto found = senders_.find(node);
+    if (found == senders_.end()) return false;
+    const Sender& sender = found->second;
+    return sender.owed == 0 ? !sender.wanted.empty()
+                            : granted_ - bytes_in_flight() < sender.granted_before;
+  }
+
   Duration take_busy_time() { return credit_.take_busy_time(); }
   [[nodiscard]] bool has_streams(NodeId sender) const { return senders_.contains(sender); }
   [[nodiscard]] std::uint64_t bytes_in_flight() const {

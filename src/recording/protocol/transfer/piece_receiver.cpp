@@ -83,6 +83,12 @@ void PieceReceiver::on_tick() {
   std::vector<Id> stalled;
   while (!checks_.empty() && checks_.front().first <= now) {
     auto& [due, id] = checks_.front();
+    // The bytes that pass through a full port count for the builders that are queued behind them.
+    if (id.second.role == Role::builder && !builder_bytes_at_.empty() &&
+        grants_.is_in_line(id.second)) {
+      const Instant newest = std::ranges::max(builder_bytes_at_ | std::views::values);
+      builder_bytes_at_[id.second.index] = newest;
+    }
     if (now - last_progress(id.second, transfers_.at(id)) > kPatience) stalled.push_back(id);
     due = now + kCheckEvery;
     checks_.splice(checks_.end(), checks_, checks_.begin());
