@@ -4,15 +4,16 @@
 #include "sim/drains.h"
 #include "sim/full_disks.h"
 #include "sim/script.h"
+#include "sim/stale_catalog.h"
 
 namespace trainline::sim {
 namespace {
 
 class SpareConstants : public Script {
  protected:
-  Hall& open_with_constants() {
+  Hall& open_with_constants(unsigned storage = 4) {
     Plan plan = small_hall();
-    plan.config.hall.storage = 4;
+    plan.config.hall.storage = storage;
     plan.config.detector.shape = {.modules = 4, .frames = 2, .rows = 2, .cols = 8};
     Hall& hall = open(plan);
     dark = &start({.trains = 4, .dark = true});
@@ -43,6 +44,26 @@ TEST_P(SpareConstants, ThatDoNotFitHoldUpNoDrain) {
   until([&] { return !has_spare_constants(placement.protection.value()); });
   await_drained(hall, 0);
   for (unsigned module = 0; module < 4; ++module) EXPECT_GE(copies(hall, module), 2);
+}
+
+TEST_P(SpareConstants, ThatAreAllGoneStartNoRunThoughOneOfTheirNodesIsBackEmpty) {
+  Hall& hall = open_with_constants(7);
+  hall.checker.expects_losses = true;
+  StorageSet holders;
+  for (unsigned node = 0; node < 7; ++node) {
+    if (hall.disks[node].intact(constants_key(dark->id, 2))) holders.insert(node);
+  }
+  std::vector<Fault> losses;
+  for (const unsigned node : holders.members()) losses.push_back(swap_disk(hall, node, {}));
+  hall.wait(6s);
+  recover(hall, holders);
+  losses.front().heal();
+  const Duration began = world.now();
+  while (world.now() - began < 90s) {
+    const Reply reply = hall.await(hall.client().start({.trains = 1}), kLimit).value();
+    ASSERT_EQ(reply.result, Reply::Result::refused) << to_seconds(world.now() - began);
+    hall.wait(500ms);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SpareConstants, kScriptSeeds);

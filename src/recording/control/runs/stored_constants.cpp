@@ -49,7 +49,14 @@ Finding reported_of(const Run& dark, const HallView& view, unsigned module) {
 
 bool are_out_of_reach(const Catalog& catalog, const Run& dark, const HallView& view) {
   StorageSet absent = StorageSet::first(StorageSet::kCapacity);
-  for (const NodeId node : view.up(Role::storage)) absent.erase(node.index);
+  const bool are_moving = !dark.placements.at(RangeKey::kConstants).settled();
+  for (const NodeId node : view.up(Role::storage)) {
+    // Until they have settled, no report says what a folder lacks that came empty or old.
+    const FolderState& folder = view.peer(node).report.storage.folder;
+    const bool was_there =
+        (folder.joined_after && *folder.joined_after < dark.id) || folder.knew_run >= dark.id;
+    if (was_there || !are_moving) absent.erase(node.index);
+  }
   return !margin_of_constants(catalog, dark, absent).meets({});
 }
 
@@ -91,10 +98,11 @@ std::optional<Objection> loss_of_constants(const Catalog& catalog, const HallVie
                                  raw(dark->id), module, remedy_for(catalog, settings))};
   }
   if (settings.dark || !are_out_of_reach(catalog, *dark, view)) return std::nullopt;
-  return Objection{Objection::Kind::passing,
-                   fmt::format("some of dark run {}'s constants are only on storage nodes that do "
-                               "not answer; start those, or {}",
-                               raw(dark->id), remedy_for(catalog, settings))};
+  return Objection{
+      Objection::Kind::passing,
+      fmt::format("some of dark run {}'s constants are only on storage nodes that do "
+                  "not answer or came back empty; start those with their own folders, or {}",
+                  raw(dark->id), remedy_for(catalog, settings))};
 }
 
 }  // namespace trainline
