@@ -1,11 +1,11 @@
-# Negative gains were imported without gain stages
+# Negative gains were refused without gain stages
 
-A model that was testing the operator's tools found it.
+A model that was testing the operator's tools saw that gains of -66 were imported with no complaint, and a fix refused them. A model that reviewed it found that this was the bug.
 
-**How it showed.** Gains of -66 were imported with no complaint.
+**How it showed.** A detector with one stage whose signal falls with light could no longer import its gains. Before, its photons were counted right.
 
-**Cause.** The check of the sign came after the return for detectors with one stage.
+**Cause.** The check took the nominal sign, which only a detector with gain stages has. Without them, either sign can be true.
 
-**Fix.** It comes before.
+**Fix.** The refusal is undone, and the manual says when a gain is negative. It was in no release.
 
-**Test.** `test_changed_keys.py::test_negative_gains_are_refused_without_gain_stages_too`.
+**Test.** `test_changed_keys.py::test_a_detector_whose_signal_falls_with_light_has_negative_gains`.

@@ -7,7 +7,14 @@ import numpy as np
 import science
 from udp_scenes import beam
 
-from processing.test_stated_keys import KEYS, LOSSY, calibrated_hall, refusal, spec_with
+from processing.test_stated_keys import (
+    KEYS,
+    LOSSY,
+    calibrated_hall,
+    first_counts,
+    refusal,
+    spec_with,
+)
 
 
 def halve_gain(hall):
@@ -49,11 +56,15 @@ def test_an_export_keeps_descriptions_that_it_cannot_renew(rig, tmp_path):
     hall.cli("verify", folder).ok()
 
 
-def test_negative_gains_are_refused_without_gain_stages_too(rig, tmp_path):
+def test_a_detector_whose_signal_falls_with_light_has_negative_gains(rig, tmp_path):
     hall = calibrated_hall(rig, KEYS)
-    file = stages.write(tmp_path / "gain.h5", gain=np.full((1, 1, 1, 64, 64), -66, "f4"))
-    reply = hall.cli("constants", "import", file)
-    assert reply.code == 2 and "must be positive" in reply.err, reply
+    frames = np.full((1, 16, 64, 64), 5000, "u2")
+    frames[:, :, 0, :2] = 4700, 4000
+    stages.replay(rig, hall, frames)
+    file = stages.write(tmp_path / "gain.h5", gain=np.full((1, 1, 1, 64, 64), -100, "f4"))
+    hall.cli("constants", "import", file).ok()
+    run = science.record(hall, 1, "--processing", "photons")
+    assert first_counts(hall, run, tmp_path / "run") == [3, 10, 0]
 
 
 def test_only_the_nodes_that_use_a_key_need_a_restart(rig):

@@ -74,13 +74,13 @@ class Checks {
       if (value > kMostLikelyGain && (stage > 0 || has_smaller_pedestals(cell, value))) {
         fail(", as pedestals would be; are gains and pedestals swapped?");
       }
+      if (shape_.stages() == 1) return;
       if (value * nominal_[stage] < 0) {
         fail(nominal_[stage] > 0 ? ", but must be positive"
                                  : ", but a JUNGFRAU's are negative in stages 1 and 2; give them "
                                    "with their signs, not as magnitudes");
       }
     }
-    if (shape_.stages() == 1) return;
     for (unsigned stage = 1; stage < gain.planes; ++stage) {
       const double expected = *first * nominal_[stage] / nominal_[0];
       if (is_within(typical(gain, cell, stage).value_or(0), expected, kMostRatioDeviation))
