@@ -10,12 +10,14 @@ The doubts that runs go by now also go to the history, dated back to their start
 
 `test_the_history_has_no_value_for_the_time_of_a_call_that_hangs` and `test_the_history_has_no_value_from_the_start_of_a_stall`. An older test took a `null` in the history for a blocked IOC, and now goes by the device's status.
 
+## `watch` and the console
+
+They told of a hung driver only after 3 s. The history's marks are now also numbered entries of the server's log, which only streams that ask for them get. So they are ordered and resent as changes are, and sent once. That made the device protocol 7.
+Sending the doubts of runs instead would repeat them in each batch, which is 150 kB every 2 ms for an IOC with 12,000 PVs. The test is `test_watch_has_no_value_for_the_time_of_a_call_that_hangs`.
+
 ## What is left
 
-`watch` still tells of a hung driver after 3 s (`test_a_watch_tells_of_a_call_that_runs_would_doubt`). Two designs were worked out, and neither was built:
-
-- Showing the state `UNKNOWN` after 0.35 s would end every script's wait for `MOVING` to pass, with any driver that is slow to take a command.
-- Sending every stream the doubts repeats them in each batch, which is 150 kB every 2 ms for an IOC with 12,000 PVs. They would have to be sent as changes, which needs a new message.
+`get` and Python's `subscribe` do not ask for the marks (`test_a_watch_tells_of_a_call_that_runs_would_doubt`). The state `UNKNOWN` after 0.35 s would end every script's wait for `MOVING` to pass, with any driver that is slow to take a command, and a reading would turn `None` under scripts that compute with it.
 
 ## What no program can do
 

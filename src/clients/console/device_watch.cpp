@@ -91,8 +91,8 @@ void DeviceWatch::watch(const Standby::Wanted& wanted) {
     return bulletin_.withdraw(Topic::alarms);
   }
   const auto connection = client();
-  auto subscription =
-      connection->watch({"*"}, {.properties = {"state", "alarm", "status", "lockedBy"}});
+  auto subscription = connection->watch(
+      {"*"}, {.properties = {"state", "alarm", "status", "lockedBy"}, .with_doubt_marks = true});
   for (Instant published{}; wanted();) {
     const std::vector<Event>& events = subscription.next(kPoll);
     {

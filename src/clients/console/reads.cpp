@@ -137,7 +137,13 @@ Json schema(const Call& call) {
 Json values(const Call& call) {
   const auto client = call.devices.client_for(call.arguments.at("device"));
   const std::string device = client->locate(call.arguments.at("device")).name;
-  auto readings = client->read({device});
+  auto readings = client->read({device}, {}, /*only_reached=*/false, /*with_doubt_marks=*/true);
+  // The page sets a failed driver's last readings apart, and they may tell why it failed.
+  const auto state = readings[device].find("state");
+  if (state != readings[device].end() &&
+      state->second.value == devices::Value(std::string("ERROR"))) {
+    readings = client->read({device});
+  }
   if (readings[device].empty()) {
     throw devices::Error(devices::Status::refused, kOutOfReach);
   }
@@ -221,7 +227,8 @@ Json trend(const Call& call) {
   const auto follow_states = [&](WallTime until) {
     for (; !states.empty() && states.front().time <= until; states.pop_front()) {
       const bool worked = std::exchange(works, devices::is_working(states.front().value));
-      if (works != worked && before) trend.add(states.front().time, works ? value : NAN);
+      if (works == worked || std::isnan(value)) continue;  // An unknown value has its gap.
+      trend.add(states.front().time, works ? value : NAN);
     }
   };
   each_reading(call.arguments.at("property"), [&](const devices::Reading& reading) {

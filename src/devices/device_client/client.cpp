@@ -259,6 +259,7 @@ Subscription Client::watch(const std::vector<std::string>& patterns, WatchOption
     plan.server = server;
     plan.selection.properties = options.properties;
     plan.selection.only_reached = options.only_reached;
+    plan.selection.with_doubt_marks = options.with_doubt_marks;
     plan.horizons = options.horizons;
     plan.introduction_bytes = static_cast<std::uint32_t>(kIntroductionBytes / by_server.size());
     plans.push_back(std::move(plan));
@@ -271,9 +272,10 @@ Subscription Client::watch(const std::vector<std::string>& patterns, WatchOption
 
 std::map<std::string, DeviceReadings> Client::read(const std::vector<std::string>& patterns,
                                                    std::vector<std::string> properties,
-                                                   bool only_reached) {
-  Subscription subscription =
-      watch(patterns, {.properties = std::move(properties), .only_reached = only_reached});
+                                                   bool only_reached, bool with_doubt_marks) {
+  Subscription subscription = watch(patterns, {.properties = std::move(properties),
+                                               .only_reached = only_reached,
+                                               .with_doubt_marks = with_doubt_marks});
   std::map<std::string, DeviceReadings> devices;
   subscription.read_current([&](const Event& event) {
     DeviceReadings& readings = devices[std::string(event.device)];

@@ -43,7 +43,8 @@ struct WatchOptions {
   bool horizons = false;
   // For event loops: called when next() has something again. It must only post a task.
   std::function<void()> on_events;
-  bool only_reached = false;  // As in Selection.
+  bool only_reached = false;  // These two as in Selection.
+  bool with_doubt_marks = false;
 };
 
 // By property. None if the device's server is out of reach.
@@ -76,7 +77,8 @@ class Client {
   // The current values of all matching devices, by name.
   std::map<std::string, DeviceReadings> read(const std::vector<std::string>& patterns,
                                              std::vector<std::string> properties = {},
-                                             bool only_reached = false);
+                                             bool only_reached = false,
+                                             bool with_doubt_marks = false);
 
   Receipt set(std::string device, std::string property, Value value, CommandOptions options = {});
   Receipt call(std::string device, std::string name, std::vector<Value> arguments = {},

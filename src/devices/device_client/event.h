@@ -23,7 +23,8 @@ struct Event {
   Reading reading;
   bool late =
       false;  // Of a change: its server was paused, so it may have happened before its time.
-  std::string_view unit;  // Of a current value.
+  std::string_view unit;       // Of a current value.
+  bool is_doubt_mark = false;  // Only on request. As in Change.
 };
 
 }  // namespace trainline::devices

@@ -61,8 +61,12 @@ void Feed::introduce(DeviceSnapshot device, std::vector<Event>& events) {
     Slot& slot = found->second;
     if (!added && slot.number == property.latest.number) continue;
     if (std::exchange(owes_gap, false)) events.push_back({Event::Kind::gap, name});
-    slot = {name, *property_names_.insert(std::move(property.name)).first, property.latest.number,
-            std::move(property.latest.reading), *units_.insert(std::move(property.unit)).first};
+    slot = {name,
+            *property_names_.insert(std::move(property.name)).first,
+            property.latest.number,
+            std::move(property.latest.reading),
+            *units_.insert(std::move(property.unit)).first,
+            property.latest.is_doubt_mark};
     events.push_back(slot.current());
   }
 }
@@ -85,9 +89,14 @@ void Feed::on_batch(Batch batch, Instant now, const Sink& sink) {
     Slot& slot = found->second;
     slot.number = change.number;
     slot.reading = change.reading;
+    slot.is_doubt_mark = change.is_doubt_mark;
     slot.stale = false;
-    sink.events.push_back(
-        {Event::Kind::change, slot.device, slot.property, std::move(change.reading), change.late});
+    sink.events.push_back({.kind = Event::Kind::change,
+                           .device = slot.device,
+                           .property = slot.property,
+                           .reading = std::move(change.reading),
+                           .late = change.late,
+                           .is_doubt_mark = change.is_doubt_mark});
   }
   for (DeviceSnapshot& device : batch.introduced) introduce(std::move(device), sink.events);
   if (batch.through > position_ || !batch.introduced.empty()) hole_since_.reset();

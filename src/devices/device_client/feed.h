@@ -52,10 +52,11 @@ class Feed {
     std::uint64_t number = 0;  // Of its last change.
     Reading reading;
     std::string_view unit;
+    bool is_doubt_mark = false;
     bool stale = false;
 
     [[nodiscard]] Event current() const {
-      return {Event::Kind::current, device, property, reading, false, unit};
+      return {Event::Kind::current, device, property, reading, false, unit, is_doubt_mark};
     }
   };
 

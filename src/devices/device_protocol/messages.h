@@ -14,7 +14,7 @@ namespace trainline::devices {
 // All that device servers and their clients say to each other. Each message travels through two
 // brokers, so any may be lost, repeated, late or out of order.
 
-inline constexpr std::uint32_t kDeviceProtocolVersion = 6;
+inline constexpr std::uint32_t kDeviceProtocolVersion = 7;
 
 enum class Incarnation : std::uint64_t {};  // One life of a server. Random, and never 0.
 
@@ -27,6 +27,8 @@ struct Change {
   std::uint32_t slot = 0;  // One property of one device.
   bool late = false;  // Published as the server woke from a pause: it may have happened earlier.
   Reading reading;
+  // No driver published it. The value has been in doubt since that time, or no longer is.
+  bool is_doubt_mark = false;
 };
 
 struct Selection {
@@ -34,6 +36,7 @@ struct Selection {
   std::vector<std::string> properties;  // Empty: all.
   bool only_reached =
       false;  // A current value is unknown unless the write that gave it has finished.
+  bool with_doubt_marks = false;
 };
 
 // Starts a stream, or takes it back to `position` and `known`. If the server cannot, it sends

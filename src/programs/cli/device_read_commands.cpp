@@ -170,6 +170,7 @@ class EventPrinter {
                                    : devices::to_text(event.reading.value));
     lines_.append(fmt::format(R"(,"time":{}.{:09})", nanoseconds / 1'000'000'000,
                               nanoseconds % 1'000'000'000));
+    if (event.is_doubt_mark) lines_.append(R"(,"doubt_mark":true)");
     lines_.append(event.kind == Event::Kind::current ? ",\"current\":true}\n" : "}\n");
   }
 
@@ -180,7 +181,8 @@ class EventPrinter {
 
 Exit watch(const Invocation& invocation, Client& client, const Patterns& arguments) {
   client.require_properties(arguments.patterns, arguments.properties);
-  auto subscription = client.watch(arguments.patterns, {.properties = arguments.properties});
+  auto subscription = client.watch(arguments.patterns,
+                                   {.properties = arguments.properties, .with_doubt_marks = true});
   EventPrinter printer(invocation.json);
   while (printer.print(subscription.next(1s))) {
   }

@@ -1,5 +1,7 @@
 """A run knows a value only for the time that its source has vouched for."""
 
+import json
+import subprocess
 import threading
 import time
 
@@ -144,6 +146,51 @@ def test_the_history_has_no_value_for_the_time_of_a_call_that_hangs(rig):
         finally:
             released.set()
         wait_for("its return", lambda: at(time.time()) == ["ON", 2])
+
+
+def test_watch_has_no_value_for_the_time_of_a_call_that_hangs(rig, tmp_path):
+    released, hung = threading.Event(), []
+
+    class Gauge(trainline.Driver):
+        pressure = trainline.Property(2.0)
+
+        @trainline.command
+        def ask(self):
+            hung.append(time.time())
+            released.wait(120)
+
+    def watch(name):
+        with open(tmp_path / name, "wb") as out:
+            process = subprocess.Popen(hall.cli.argv("watch", "G"), stdout=out, env=hall.cli.env)
+        rig.stack.callback(process.wait)
+        rig.stack.callback(process.kill)
+
+    def last(name, wanted):
+        lines = map(json.loads, (tmp_path / name).read_text().split("\n")[:-1])
+        return {it.get("property"): it for it in lines}.get(wanted, {"value": "not yet"})
+
+    def await_shown(name, state, pressure):
+        wait_for(
+            f"{name} to show {state} and {pressure}",
+            lambda: [last(name, it)["value"] for it in ("state", "pressure")] == [state, pressure],
+        )
+
+    hall, devices = device_halls.start(rig, table("G", "Gauge"), modules=1)
+    devices.timeout = 60
+    with trainline.Server(hall.cli.config, "lab", Gauge):
+        try:
+            await_value(devices["G"], "state", "ON")
+            watch("early")
+            await_shown("early", "ON", 2)
+            hall.cli("call", "G", "ask", "--timeout", 10)
+            await_shown("early", "UNKNOWN", None)
+            assert last("early", "pressure")["time"] < hung[0] + 0.001
+            watch("late")
+            await_shown("late", "UNKNOWN", None)
+        finally:
+            released.set()
+        for name in ("early", "late"):
+            await_shown(name, "ON", 2)
 
 
 def test_the_history_has_no_reading_of_a_driver_that_has_failed(rig):

@@ -128,6 +128,7 @@ def check_what_the_ioc_took(sets, taken):
 
 def check_what_was_heard(reads, since, sets, outages):
     """Channel Access may skip changes, so counts need only rise, but for a marked disconnection."""
+    reads = [(at, [it for it in lines if "doubt_mark" not in it]) for at, lines in reads]
     counts = defaultdict(list)
     for line in (line for _, lines in reads for line in lines):
         if line.get("property") == "count" or line.get("property", "").startswith("gauge"):

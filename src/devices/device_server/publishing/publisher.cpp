@@ -68,9 +68,10 @@ void Publisher::follow_clock(WallTime wall) {
   for (auto& [slot, since] : failed_at_) since = std::min(since, wall);
   marks_are_due_ = true;
   std::erase_if(marked_, [&](const auto& entry) { return entry.second > wall; });
-  std::erase_if(last_marks_, [&](const auto& entry) { return entry.second.time > wall; });
   for (const Change& change : latest_) {
-    if (change.reading.time > wall) append(change.slot, change.reading.value, wall);
+    if (latest_or_mark(change.slot).reading.time > wall) {
+      append(change.slot, change.reading.value, wall);
+    }
   }
 }
 
@@ -109,7 +110,8 @@ std::optional<WallTime> Publisher::doubted_since(std::uint32_t slot) const {
 
 void Publisher::copy_since(std::uint64_t number, std::vector<Change>& out) const {
   const auto count = static_cast<std::ptrdiff_t>(head_ - std::max(number, tail()));
-  out.insert(out.end(), log_.end() - count, log_.end());
+  std::copy_if(log_.end() - count, log_.end(), std::back_inserter(out),
+               [](const Change& change) { return !change.is_doubt_mark; });
 }
 
 void Publisher::trim() {
@@ -203,6 +205,7 @@ void Publisher::add_changes(Stream& stream, Batch& batch) const {
   auto change = log_.end() - static_cast<std::ptrdiff_t>(head_ - stream.scanned);
   for (; change != log_.end() && bytes < limits_.batch_bytes; ++change, ++stream.scanned) {
     if (change->slot >= first_unknown_slot || !stream.selected[change->slot]) continue;
+    if (change->is_doubt_mark && !stream.selection.with_doubt_marks) continue;
     batch.changes.push_back(*change);
     bytes += weight(*change);
   }
@@ -210,8 +213,14 @@ void Publisher::add_changes(Stream& stream, Batch& batch) const {
   stream.window_used += bytes;
 }
 
+const Change& Publisher::latest_or_mark(std::uint32_t slot) const {
+  const auto mark = last_marks_.find(slot);
+  const bool is_marked = mark != last_marks_.end() && mark->second.number > latest_[slot].number;
+  return is_marked ? mark->second : latest_[slot];
+}
+
 Change Publisher::current(std::uint32_t slot, const Selection& selection) const {
-  Change change = latest_[slot];
+  Change change = selection.with_doubt_marks ? latest_or_mark(slot) : latest_[slot];
   if (!selection.only_reached) return change;
   const auto goal = open_goals_.find(slot);
   const auto mark = unreached_.find(slot);
@@ -281,12 +290,15 @@ void Publisher::vouch() {
   }
 }
 
+const Publisher::Device& Publisher::device_of(std::uint32_t slot) const {
+  return *std::prev(std::ranges::upper_bound(devices_, slot, {}, &Device::first_slot));
+}
+
 // A doubt about a driver's state is one about all its readings. Settings are the server's.
 std::map<std::uint32_t, Reading> Publisher::doubt_in_readings() const {
   std::map<std::uint32_t, Reading> readings;
   const auto doubt_driver = [&](std::uint32_t state_slot, WallTime since) {
-    const Device& device =
-        *std::prev(std::ranges::upper_bound(devices_, state_slot, {}, &Device::first_slot));
+    const Device& device = device_of(state_slot);
     for (std::uint32_t other = device.first_slot; other < state_slot; ++other) {
       const Property& property = (*device.properties)[other - device.first_slot];
       if (property.access == Access::read_only) readings[other] = {since};
@@ -294,12 +306,10 @@ std::map<std::uint32_t, Reading> Publisher::doubt_in_readings() const {
   };
   for (const auto& [slot, since] : failed_at_) doubt_driver(slot, since);
   for (const auto& [slot, since] : doubts_) {
-    if (!vouched_until_.contains(slot)) {
-      readings[slot] = {since};
-      continue;
-    }
-    readings[slot] = {since, std::string(kUnknownState)};
-    doubt_driver(slot, since);
+    const Device& device = device_of(slot);
+    const bool is_state = (*device.properties)[slot - device.first_slot].name == "state";
+    readings[slot] = {since, is_state ? Value(std::string(kUnknownState)) : Value{}};
+    if (vouched_until_.contains(slot)) doubt_driver(slot, since);
   }
   return readings;
 }
@@ -328,15 +338,14 @@ void Publisher::mark_doubts() {
 }
 
 void Publisher::add_mark(std::uint32_t slot, Reading reading) {
-  last_marks_[slot] = reading;
+  log_.push_back(last_marks_[slot] = {++head_, slot, false, reading, /*is_doubt_mark=*/true});
+  log_bytes_ += footprint(log_.back());
   doubt_marks_.push_back({0, slot, false, std::move(reading)});
 }
 
 std::vector<Change> Publisher::latest_in_history() const {
   std::vector<Change> changes = latest_;
-  for (const auto& [slot, mark] : last_marks_) {
-    if (mark.time > changes[slot].reading.time) changes[slot].reading = mark;
-  }
+  for (const auto& [slot, mark] : last_marks_) changes[slot].reading = latest_or_mark(slot).reading;
   return changes;
 }
 

@@ -67,9 +67,9 @@ class Publisher {
   void publish(std::uint32_t slot, Value value, WallTime wall);
   [[nodiscard]] const std::vector<Change>& latest() const { return latest_; }  // By slot.
   [[nodiscard]] std::uint64_t head() const { return head_; }
-  // Appends the changes after `number` that the log still has. Flushing trims the log.
+  // Appends the changes after `number` that the log still has, but no marks. Flushing trims it.
   void copy_since(std::uint64_t number, std::vector<Change>& out) const;
-  // For the history only: that values have been in doubt since some earlier time, or no longer are.
+  // For the history: that values have been in doubt since some earlier time, or no longer are.
   // They have no numbers, and come before the changes that were published after the last flush.
   std::vector<Change> take_doubt_marks() { return std::exchange(doubt_marks_, {}); }
   // The last that the history was given of each slot, whether a change or such a mark.
@@ -119,6 +119,7 @@ class Publisher {
   void follow_clock(WallTime wall);
   void append(std::uint32_t slot, Value value, WallTime wall);
   void vouch();
+  [[nodiscard]] const Device& device_of(std::uint32_t slot) const;
   void mark_doubts();
   void add_mark(std::uint32_t slot, Reading reading);
   [[nodiscard]] std::map<std::uint32_t, Reading> doubt_in_readings() const;
@@ -127,6 +128,7 @@ class Publisher {
   [[nodiscard]] std::optional<WallTime> held_up_since(std::uint32_t slot) const;
   // Nothing if the slot's value is not in doubt.
   [[nodiscard]] std::optional<WallTime> doubted_since(std::uint32_t slot) const;
+  [[nodiscard]] const Change& latest_or_mark(std::uint32_t slot) const;
   [[nodiscard]] Change current(std::uint32_t slot, const Selection& selection) const;
   void select(Stream& stream);
   void add_changes(Stream& stream, Batch& batch) const;
@@ -151,7 +153,7 @@ class Publisher {
   std::vector<Doubt> doubts_;
   std::map<std::uint32_t, WallTime> marked_;  // By slot, since when the history has it in doubt.
   std::vector<Change> doubt_marks_;
-  std::map<std::uint32_t, Reading> last_marks_;
+  std::map<std::uint32_t, Change> last_marks_;
   std::map<std::uint32_t, WallTime> failed_at_;  // By the slot of the state.
   bool marks_are_due_ = false;
   std::map<std::uint32_t, WallTime> vouched_until_;
