@@ -6,4 +6,4 @@
 
 **Cause.** The check was wrong. The hall promises to keep such pieces, and another check fails if one is removed. The check at rest excused them only if they were of another attempt.
 
-**Fix.** It excuses any module that the verdict lacks.
+**Fix.** It excuses any sound module that the verdict lacks.

@@ -251,9 +251,9 @@ std::string Checker::leftover(unsigned node, StorageSet up) const {
             train->second.verdict.attempt != key.attempt))) {
         continue;
       }
-      // So does a module that a partial train lacks, which on_dropped lets no node remove.
-      if (key.part.kind == Part::Kind::module && !train->second.verdict.has({key.part})) continue;
       if (record.damaged) return complain("damage");
+      // on_dropped lets no node remove a sound module that a partial train lacks.
+      if (key.part.kind == Part::Kind::module && !train->second.verdict.has({key.part})) continue;
       if (!is_of_train(key.part)) continue;
       if (train->second.verdict.attempt != key.attempt) {
         return complain("the losing attempt " + show(key));
