@@ -96,14 +96,17 @@ class LittleMemory : public AbsentFrontend {
     return run;
   }
   // At 100 Hz, in a hall whose only builder has memory for so many trains.
-  std::uint64_t lost_with_module_0(unsigned trains) {
+  Hall& open_with_memory_for(unsigned trains) {
     Plan plan = small_hall();
     Config& config = plan.config;
     config.detector.beat.period = 10ms;
     config.hall.trains_per_file = 64;
     config.hall.builders = 1;
     config.hall.builder_memory_bytes = max_piece_bytes(config.detector.shape) * 6 * trains;
-    Hall& hall = open(plan);
+    return open(plan);
+  }
+  std::uint64_t lost_with_module_0(unsigned trains) {
+    Hall& hall = open_with_memory_for(trains);
     const auto& healthy = start_for_some_buffers(hall);
     rest();
     EXPECT_EQ(healthy.tally.lost, 0U);
@@ -122,9 +125,10 @@ TEST_P(LittleMemory, MakesADeadFrontendCostNoWholeTrain) {
   expect_only_its_module_missing(run);
 }
 
-// The others offer a train only once they have waited for that one.
+// Known issue 2.76. The others offer a train only once they have waited for that one.
 TEST_P(LittleMemory, MakesTheDeathOfTheFrontendThatChoosesCostNoWholeTrain) {
-  EXPECT_EQ(lost_with_module_0(10), 0U);
+  const std::uint64_t lost = lost_with_module_0(7);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0U), "lost");
 }
 
 // Known issue 2.76. A healthy hall needs just so much.
@@ -137,6 +141,15 @@ TEST_P(LittleMemory, StillWaitsForAPausedFrontend) {
   Hall& hall = open_cramped();
   const auto& run = start_for_some_buffers(hall);
   suffer(pause(hall, absentee()), hall.config.detector.buffer / 2);
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, run.tally.total());
+}
+
+TEST_P(LittleMemory, WaitsForTheFrontendThatChoosesForNearlyAllOfItsBuffer) {
+  Hall& hall = open_with_memory_for(10);
+  const auto& run = start(300);
+  until_trigger(run.first + 2);
+  suffer(pause(hall, frontend_node(0)), 1850ms);
   until([&] { return run.all_decided(); });
   EXPECT_EQ(run.tally.complete, run.tally.total());
 }

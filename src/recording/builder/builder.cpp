@@ -404,8 +404,7 @@ void Builder::make_room(std::uint64_t bytes) {
 void Builder::begin_attempt(const Run& run, TrainId train, bool is_copy) {
   if (attempts_.all().empty()) claimed_ = host_.now();
   host_.tick_within(kTick);
-  const Duration age = host_.wall() - run.settings.beat.trigger_of(train);
-  frontends_.on_attempt({run.id, train}, age, attempts_.awaited());
+  frontends_.on_attempt({run.id, train}, attempts_.awaited());
   const std::optional<unsigned> module = straggler();
   Attempt& attempt =
       attempts_.add({run.id, train}, Attempt(context_, run, train, is_copy), memory_for(run));

@@ -18,16 +18,12 @@ void FrontendWatch::on_link(unsigned module, bool up) {
   gone_.erase(module);
 }
 
-void FrontendWatch::on_attempt(TrainKey train, Duration age, ModuleSet awaited) {
+void FrontendWatch::on_attempt(TrainKey train, ModuleSet awaited) {
   for (unsigned module = 0; module < modules_.size(); ++module) {
     Module& state = modules_[module];
     if (awaited.contains(module) && state.asked > last_sign_of(module)) continue;
     state.asked = host_.now();
     state.asked_for = train;
-    // The others offer it only once they have given module 0 its time to choose.
-    // That must leave a healthy front-end a lease to answer in.
-    const Duration most = std::clamp(buffer_ - buffer_ / 3 - times_.lease, 0ns, times_.takeover);
-    state.due = state.asked - std::clamp(age, 0ns, most);
   }
 }
 
@@ -47,7 +43,7 @@ void FrontendWatch::on_full(Duration held, ModuleSet awaited) {
   for (const unsigned module : awaited.members()) {
     Module& state = modules_[module];
     if (gone_.contains(module) ||
-        host_.now() - std::max(state.due, last_sign_of(module)) > longest) {
+        host_.now() - std::max(state.asked, last_sign_of(module)) > longest) {
       state.spared_at = host_.now();
     }
   }

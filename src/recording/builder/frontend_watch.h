@@ -22,7 +22,7 @@ class FrontendWatch {
   void on_link(unsigned module, bool up);
   void on_beat(const ControlBeat& beat);
   // This builder begins an attempt, and so asks all of them. Its others wait for `awaited`.
-  void on_attempt(TrainKey train, Duration age, ModuleSet awaited);
+  void on_attempt(TrainKey train, ModuleSet awaited);
   // Some builder has saved the train with these modules.
   void on_saved(TrainKey train, ModuleSet present);
   // This builder has no memory for another train. The hall's builders hold `held` of beam.
@@ -42,7 +42,6 @@ class FrontendWatch {
     Instant reached{};      // When it was last linked, or was seen to reach another builder.
     Instant asked{};        // When it was first asked after its last sign of life,
     TrainKey asked_for;     // and for what.
-    Instant due{};          // When that train entered the others' buffers.
     Instant spared_at{};
     bool is_silent = false;
     bool has_lapsed = false;
