@@ -100,7 +100,7 @@ class _Listener:
             self._count(device, line)
         elif line["property"] == "setpoint":
             self._setpoint(device, line)
-        if "current" not in line:
+        if "current" not in line and "doubt_mark" not in line:  # A doubt is dated back.
             if line["time"] < self._newest[device.server]:
                 self._faults.append(f"{line} is out of sequence among its server's changes")
             self._newest[device.server] = line["time"]

@@ -106,6 +106,7 @@ OUTAGE = Outage(20, 22, server=1)
         ([mark("gap"), current(9), change(10)], {"commands": [SET]}, None),
         ([mark("stale"), mark("gap"), current(0, at=21), change(1, at=22)], {}, None),
         ([change(2, at=19.6, delay_s=3)], {}, None),
+        ([change(2), change("UNKNOWN", at=10, delay_s=1, name="state", doubt_mark=True)], {}, None),
         ([change(3)], {}, "out of sequence"),
         ([change(2), change(2)], {}, "out of sequence"),
         ([change(2), change(1, at=11)], {}, "out of sequence"),
