@@ -8,7 +8,11 @@
 
 **Fix.** `Lags` holds late trains for up to two fifths of `buffer_s` from when they were due, and takes off what was made up. Builders compare the rest. `Pace` measures the time between triggers, and both go by that.
 
-**What no program can tell.** Until a lag ends, its packets are those of a module that has missed a trigger, so one that outlasts the wait has its frames kept apart. A module whose hold-up hides a pause of a whole number of triggers sees what it would if it had missed them, and is treated likewise. Only later trains of the other modules tell those apart, and a builder does not have them. The simulator's checker now allows that one cost.
+**What no program can tell.** Until a lag ends, its packets are those of a module that has missed a trigger, so one that outlasts the wait has its frames kept apart.
+
+**A new cost, which is open (2.111).** A module whose hold-up hides a pause of a whole number of triggers sees what it would if it had missed them, and is treated likewise. Later trains of the other modules tell those apart, but a builder does not have them. So the simulator's checker allows no such cost: `--triggers` 6143, 20387 and 38655 failed with it. `WithNoTimestampsAHoldUpThatHidesAPauseCostsNothing` is the expected failure.
+
+**Found in review,** by another model. If each frame had its own trigger and the next train came too late to be awaited, one hold-up of a frame's time cost the module three trains. A train's last frame now shows what its first has made up (`WithNoTimestampsEvenFramesAtALowRate…`).
 
 **Left.** Above 175 Hz a trigger is less than the 5 ms by which arrivals may differ, so a missed one is seen only if `arrival_tolerance_s` is set lower (`WithNoTimestampsAMissedTriggerIsSeenAtAHighRate` is the expected failure). The least lateness over many trains could show it, but on a busy machine every train would then wait. The pace needs two trains to follow a faster rate.
 

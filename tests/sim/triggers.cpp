@@ -91,11 +91,6 @@ class Triggers {
 
  private:
   using Tags = std::vector<std::pair<unsigned, unsigned>>;  // Each frame's trigger and position.
-  struct HiddenPause {
-    unsigned module = 0;
-    WallTime from;
-    WallTime to;
-  };
 
   [[nodiscard]] Duration period() const { return detector_.beat.period; }
   [[nodiscard]] bool has_feed() const {
@@ -223,7 +218,6 @@ class Triggers {
     if (roll == 0) {
       const Duration time = random_.between(0s, random_.pick<Duration>({40ms, 1s, 8s, 25s}));
       world_.note("FAULT the triggers pause for {} s", to_seconds(time));
-      note_pause(time);
       jungfrau_.pause(time, story_ != Story::harmless && random_.percent(50));
       hall_.wait(time);
     } else if (roll == 1) {
@@ -243,22 +237,6 @@ class Triggers {
         if (are_all || module == one) jungfrau_.modules[module].held_until = world_.now() + time;
       }
       longest_delay_ = std::max(longest_delay_, time);
-    }
-  }
-
-  // With only a counter, a module whose hold-up hides a pause of a whole number of triggers sees
-  // just what it would if it had missed those. Its frames must then be kept apart.
-  void note_pause(Duration time) {
-    const Duration each = jungfrau_.interval();
-    const Duration off = abs((time + each / 2) % each - each / 2);
-    const Duration rounding = options_.has_even_frames ? each * detector_.shape.frames : each;
-    if (!detector_.trust_frame_counter || time < each / 2 || off > rounding / 8) return;
-    for (unsigned module = 0; module < detector_.shape.modules; ++module) {
-      const Duration left = jungfrau_.modules[module].held_until - world_.now();
-      if (left <= 0s) continue;
-      hidden_pauses_.push_back(
-          {module, world_.wall() - 2 * longest_hold_up(),
-           world_.wall() + std::max(left, time) + longest_hold_up() + 6 * period()});
     }
   }
 
@@ -341,10 +319,6 @@ class Triggers {
     for (const auto& [key, train] : hall_.checker.trains()) {
       const Verdict& verdict = train.verdict;
       ModuleSet missing = ModuleSet::first(modules) - verdict.good();
-      for (const auto& [module, from, to] : hidden_pauses_) {
-        const bool is_near = from <= verdict.triggered_at && verdict.triggered_at <= to;
-        if (is_near && verdict.reason == Reason::out_of_step) missing.erase(module);
-      }
       if (missing.empty() || verdict.reason == Reason::no_trigger) continue;
       if (story_ == Story::one_slip) {
         // A stop in the middle of a train's even frames spoils it, and perhaps the next.
@@ -374,7 +348,6 @@ class Triggers {
   unsigned slipped_ = 0;
   WallTime back_from_ = WallTime::max();
   Duration longest_delay_{};
-  std::vector<HiddenPause> hidden_pauses_;
   bool has_early_fault_ = false;
   bool had_wrong_clock_ = false;
 };

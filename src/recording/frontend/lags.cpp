@@ -99,6 +99,10 @@ void Lags::release_oldest() {
       own.is_catching_up = oldest[at].by - *lasting > trigger / 8;
     } else if (at != 0 && oldest[at - 1].by - oldest[at].by > trigger / 8) {
       oldest[at - 1].train.sighting.is_catching_up = own.is_catching_up = true;
+    } else if (oldest.size() == 1) {
+      // At a low rate the next train cannot be awaited, but its own frames may have caught up.
+      const Duration made_up = std::min(pace_.made_up_within(own), oldest[at].by);
+      if (made_up > trigger / 8) own.made_up = made_up;
     }
   }
   for (Late& it : oldest) {

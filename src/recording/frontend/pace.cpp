@@ -38,4 +38,12 @@ Duration Pace::of_triggers() const {
   return each > 2 * kArrivalJitter ? each : of_trains();
 }
 
+Duration Pace::made_up_within(const Sighting& sighting) const {
+  if (of_triggers() == of_trains()) return 0ns;
+  const Duration period = detector_.beat.period;
+  const Duration usual =
+      std::min(median_of(latest_.spreads), period - period / detector_.shape.frames);
+  return std::max(usual - sighting.spread, 0ns);
+}
+
 }  // namespace trainline

@@ -909,6 +909,43 @@ TEST(RightFrames, WithNoTimestampsAMissedTriggerIsSeenIfEachFrameHasItsOwn) {
   EXPECT_EQ(std::ranges::count(stored, 1U, &PacketHall::Stored::module), 20);
 }
 
+// How many of 40 trains at 1 Hz keep a module whose frames have a trigger each, and are held up.
+std::ptrdiff_t kept_of_even_frames(unsigned held_from, Duration hold_up,
+                                   std::optional<unsigned> missed = std::nullopt) {
+  PacketHall hall(3, 4, 1000ms, with_neither);
+  for (std::uint16_t module = 0; module < 3; ++module) {
+    for (unsigned trigger = 0, frame = 1; trigger < 160; ++trigger) {
+      if (module == 1 && trigger == missed) continue;
+      Duration time = 250ms * trigger;
+      if (module == 1 && trigger >= held_from) time = std::max(time, 250ms * held_from + hold_up);
+      hall.send(1s + time, {.frame = frame++, .module = module}, {trigger});
+    }
+  }
+  return std::ranges::count(hall.run(), 1U, &PacketHall::Stored::module);
+}
+
+TEST(RightFrames, WithNoTimestampsEvenFramesAtALowRateShowAHoldUpFromAMissedTrigger) {
+  for (Duration hold_up = 40ms; hold_up < 800ms; hold_up += 40ms) {
+    SCOPED_TRACE(hold_up / 1ms);
+    for (const unsigned from : {80, 81, 82, 83}) EXPECT_EQ(kept_of_even_frames(from, hold_up), 40);
+    EXPECT_EQ(kept_of_even_frames(80, hold_up, 80), 20);
+  }
+}
+
+// Known issue 2.111.
+TEST(RightFrames, WithNoTimestampsAHoldUpThatHidesAPauseCostsNothing) {
+  PacketHall hall(3, 1, 100ms, with_neither);
+  for (std::uint16_t module = 0; module < 3; ++module) {
+    for (unsigned trigger = 0; trigger < 60; ++trigger) {
+      Duration time = 100ms * (trigger < 23 ? trigger : trigger + 1);
+      if (module == 1 && trigger >= 20) time = std::max<Duration>(time, 2550ms);
+      hall.send(1s + time, {.frame = trigger + 1, .module = module}, {trigger});
+    }
+  }
+  const std::size_t kept = hall.run().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept, 180U), "kept");
+}
+
 TEST(RightFrames, WithNoTimestampsAModuleThatLagsAndCatchesUpLosesNothing) {
   for (const Duration period : {100ms, 20ms}) {
     for (const Duration lag : {period, period * 6 / 5, period * 5 / 2}) {
