@@ -163,9 +163,19 @@ TEST_F(CrampedReceiver, GivesASilentSendersMemoryToOneThatWaitsButOnlyOnce) {
   EXPECT_EQ(std::exchange(refused, {}), std::set{builder_node(0)});
   EXPECT_EQ(receiver.reserved_bytes(), 1000);
 
-  offer(builder_node(0), 20);  // Its link is only slow.
+  train = 0;
+  offer(builder_node(0), 20);  // Its link is only slow, so it starts again.
   wait_with_signs_of(builder_node(1));
   EXPECT_TRUE(refused.empty());
+}
+
+TEST_F(CrampedReceiver, DoesSoAgainIfItFallsSilentWithOtherPieces) {
+  offer(builder_node(1), 1);
+  for (int pause = 0; pause < 2; ++pause) {
+    offer(builder_node(0), 20);
+    wait_with_signs_of(builder_node(1));
+    EXPECT_EQ(std::exchange(refused, {}), std::set{builder_node(0)}) << pause;
+  }
 }
 
 }  // namespace

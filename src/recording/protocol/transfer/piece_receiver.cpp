@@ -99,7 +99,7 @@ void PieceReceiver::on_tick() {
   reassure_storage(now);
 }
 
-// Only once for each, since on a very slow link all seem silent, and no piece would get through.
+// Only once for each piece, since on a very slow link all seem silent, and no piece would get through.
 void PieceReceiver::evict_silent_senders() {
   if (waiting_[kFrames].empty() && waiting_[kSources].empty()) return;
   Instant newest{};
@@ -107,11 +107,13 @@ void PieceReceiver::evict_silent_senders() {
     newest = std::max(newest, sender.heard);
   }
   for (auto& [node, sender] : senders_) {
-    if (sender.was_evicted || newest - sender.heard < kEvictAfter) continue;
+    if (newest - sender.heard < kEvictAfter) continue;
     const std::vector<Id> ids = transfers_from(node);
     const auto has_memory = [this](const Id& id) { return !transfers_.at(id).buffer.empty(); };
-    if (std::ranges::none_of(ids, has_memory)) continue;
-    sender.was_evicted = true;
+    std::set<Id>& evicted = sender.evicted;
+    const auto is_retried = [&](const Id& id) { return evicted.contains(id); };
+    if (std::ranges::none_of(ids, has_memory) || std::ranges::any_of(ids, is_retried)) continue;
+    evicted = {ids.begin(), ids.end()};
     for (const Id& id : ids) refuse(id);
   }
 }
@@ -235,7 +237,7 @@ void PieceReceiver::advance(const Id& id, Transfer& transfer) {
   } else if (all_in) {
     if (is_new(id.first, id.second)) {
       handed_on_.emplace_back(host_.now(), transfer.reservation);
-      senders_[id.second].was_evicted = false;
+      senders_[id.second].evicted.clear();
     }
     end(id, Piece{info, transfer.buffer.slice(0, info.digest.size)});
   } else {

@@ -73,7 +73,7 @@ class PieceReceiver {
   struct Sender {
     Instant heard{};
     Instant told{};            // That the disk lags.
-    bool was_evicted = false;  // And has sent no whole piece since.
+    std::set<Id> evicted;  // Last time, unless it has sent a whole piece since.
   };
 
   void receive(NodeId from, const PieceOffer& offer);
