@@ -4,6 +4,7 @@
 
 #include "sim/operator.h"
 #include "sim/script.h"
+#include "sim/stale_catalog.h"
 
 namespace trainline::sim {
 namespace {
@@ -78,6 +79,36 @@ TEST_P(ControlOutage, AFrontendThatIsCutOffFromControlShedsNothing) {
   until([&] { return run.all_decided(); });
   EXPECT_THAT(modules_of(run), Each(ModuleSet::first(3)));
   deaf.heal();
+}
+
+TEST_P(ControlOutage, CostsNoTrainOfARunWhoseEarlierTrainsWereGivenUp) {
+  Plan plan = small_hall();
+  plan.config.hall.storage = 4;
+  Hall& hall = open(plan);
+  for (const bool writes_off : {false, true}) {
+    const trainline::Run& run = start(400);
+    const RunId id = run.id;
+    until_trigger(run.first + 10);
+    if (writes_off) {
+      crash(hall, storage_node(3));
+      hall.wait(3s);
+      recover(hall, StorageSet::only(3));
+    } else {
+      give_up(hall);
+    }
+    hall.wait(5s);
+    ASSERT_TRUE(hall.catalog().find(id)->gives_up);
+    std::vector<Fault> cuts;
+    for (const Role role : {Role::frontend, Role::builder, Role::storage}) {
+      for (const NodeId node : all(role)) {
+        cuts.push_back(cut(hall, node, all(Role::control), Way::both));
+      }
+    }
+    hall.wait(20s);
+    for (const Fault& fault : cuts) fault.heal();
+    until([&] { return hall.catalog().find(id)->all_decided(); });
+    EXPECT_THAT(modules_of(*hall.catalog().find(id)), Each(ModuleSet::first(3))) << writes_off;
+  }
 }
 
 // The front-ends that have let go of the stored trains close the late one's attempts.

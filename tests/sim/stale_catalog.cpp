@@ -165,7 +165,7 @@ void recover(Hall& hall, StorageSet without) {
 
 void give_up(Hall& hall) {
   hall.world.note("the operator gives up");
-  hall.client().mirror().propose({GiveUp{}});
+  hall.client().mirror().propose({GiveUp{.at = hall.world.wall()}});
 }
 
 bool asks_to_give_up(Hall& hall) { return advises(hall, "--give-up"); }

@@ -37,13 +37,17 @@ const ConstantsPart* gains_in_unit(const Run& dark, GainUnit unit) {
   return nullptr;
 }
 
+bool is_same_wavelength(double one, double other) {
+  return std::abs(one / other - 1) <= kSameWavelength;
+}
+
 std::string why_wavelength_misfits(const Run& dark, const std::optional<Geometry>& geometry) {
   if (!geometry) return {};
   const double wavelength = geometry->wavelength_angstrom;
   for (unsigned module = 0; module < dark.constants.size(); ++module) {
     for (const ConstantsPart& part : dark.constants[module].parts) {
       if (part.unit != GainUnit::per_photon || part.wavelength_angstrom == 0 ||
-          std::abs(part.wavelength_angstrom / wavelength - 1) <= kSameWavelength) {
+          is_same_wavelength(part.wavelength_angstrom, wavelength)) {
         continue;
       }
       return fmt::format(

@@ -12,6 +12,9 @@ namespace trainline {
 // A gain of the dark run that is in this unit, or null.
 const ConstantsPart* gains_in_unit(const Run& dark, GainUnit unit);
 
+// Whether a gain in ADU a photon that was measured at the one holds at the other.
+bool is_same_wavelength(double one, double other);
+
 // Why some of the dark run's gains do not count photons of this wavelength. Empty if all do.
 std::string why_wavelength_misfits(const Run& dark, const std::optional<Geometry>& geometry);
 

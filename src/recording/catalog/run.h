@@ -66,6 +66,7 @@ struct Run {
   std::vector<RunId> deleted_sources;  // Deleted dark runs, of whose constants it may have parts.
   // The modules that are out of step in the newest trains that have them, and since which.
   std::map<std::uint32_t, TrainId> out_of_step;
+  std::optional<TrainId> given_up_through;  // The last that `gives_up` is meant for, if not all.
 
   // Null if the coordinator has not published one.
   [[nodiscard]] const StorageTable* table_at(TrainId train) const;
@@ -80,6 +81,9 @@ struct Run {
   [[nodiscard]] bool is_in_tune(const Verdict& verdict) const;
   [[nodiscard]] bool contains(TrainId train) const {
     return train >= first && (!last || train <= *last) && (train - first) % step() == 0;
+  }
+  [[nodiscard]] bool gives_up_on(TrainId train) const {
+    return gives_up && (!given_up_through || train <= *given_up_through);
   }
   // From one train's ID to the next. The IDs between them are no trains.
   [[nodiscard]] std::uint64_t step() const { return settings.beat.step; }

@@ -132,6 +132,25 @@ def test_a_lossless_run_is_counted_with_keys_that_were_stated_later(rig, tmp_pat
     assert hall.cli("fetch", run["run"], tmp_path / "counts", "--as", "photons").code == 2
 
 
+def test_a_later_gain_counts_only_a_run_of_its_own_wavelength(rig, tmp_path):
+    hall = calibrated_hall(rig, [], beam(1.0))
+    run = science.record(hall, 1)
+    spec_with(rig, KEYS, beam(0.5)).write(hall.cli.config, rig.base_port)
+    refused = hall.cli("fetch", run["run"], tmp_path / "counts", "--as", "photons")
+    assert refused.code == 2 and "adu_per_photon" in refused.err and "wavelength" in refused.err
+    spec_with(rig, KEYS, beam(1.01)).write(hall.cli.config, rig.base_port)
+    assert first_counts(hall, run, tmp_path / "counts", "--as", "photons") == [3, stages.UNKNOWN, 0]
+
+
+def test_a_fetch_says_if_a_run_began_with_another_gain_than_todays(rig, tmp_path):
+    hall = calibrated_hall(rig, KEYS)
+    run = science.record(hall, 1)["run"]
+    assert not hall.cli("fetch", run, tmp_path / "same", "--as", "photons").one().get("notes")
+    hall.cli.config.write_text(hall.cli.config.read_text().replace("photon = 100", "photon = 50"))
+    (note,) = hall.cli("fetch", run, tmp_path / "other", "--as", "photons").one()["notes"]
+    assert "adu_per_photon was 100" in note
+
+
 def test_no_master_file_is_written_until_the_detector_is_described(rig, tmp_path):
     hall = calibrated_hall(rig, [], beam(1.0))
     run = science.record(hall, 1)["run"]

@@ -33,7 +33,15 @@ bool FolderConstants::load(FetchContext& context) {
 bool Descriptions::write(FetchContext& context, FetchReport& report) {
   using Batch = Manifest::Batch;
   const RunSettings settings = with_later_keys(context.settings(), context.session.config());
-  if (has_ended_ || !settings.geometry) return true;
+  if (has_ended_) return true;
+  const auto end = [&] {
+    const auto note = note_on_changed_keys(settings, context.session.config());
+    if (note && (context.manifest.selection.as_photons || !report.crystallography.empty())) {
+      report.notes.push_back(*note);
+    }
+    return has_ended_ = true;
+  };
+  if (!settings.geometry) return end();
   Batch batch{.kind = Batch::Kind::crystallography, .files = std::vector<FileSum>{}};
   if (const auto listed = context.manifest.all(batch.kind); !listed.empty())
     batch = *listed.front();
@@ -61,7 +69,7 @@ bool Descriptions::write(FetchContext& context, FetchReport& report) {
   for (const FileSum& sum : sums) report.crystallography.push_back(context.folder / sum.name);
   std::ranges::copy(notes, std::back_inserter(report.notes));
   if (std::exchange(batch.files, sums) != sums) context.note(batch);
-  return has_ended_ = true;
+  return end();
 }
 
 }  // namespace trainline

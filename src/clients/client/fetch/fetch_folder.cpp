@@ -114,7 +114,7 @@ Manifest manifest_for(const Session& session, RunId id, const FetchOptions& opti
     if (const std::string keys = counted.unstated.keys(); !keys.empty()) {
       refuse(
           "the photons of run {} cannot be counted: it began without {}; state that in a "
-          "configuration with the run's [detector], and fetch again",
+          "configuration with the run's [detector] and wavelength, and fetch again",
           raw(id), keys);
     }
     const std::string misfit =

@@ -86,14 +86,19 @@ Session::Step recover_step(Session& session, RecoverRequest request, RunId& newe
 }
 
 Session::Step give_up_step(Session& session) {
-  return [&session, through = RunId{}, proposer = Proposer(session.host(), session.mirror()),
+  return [&session, order = GiveUp{}, proposer = Proposer(session.host(), session.mirror()),
           deadline = Deadline(session, "trains may or may not have been given up")]() mutable {
     const Catalog& catalog = session.catalog();
-    if (!proposer.has_begun()) through = catalog.newest_run();
-    const auto gives_up = [&](RunId run) { return run > through || catalog.find(run)->gives_up; };
+    if (!proposer.has_begun()) {
+      order = {catalog.newest_run(), session.hall_time().value_or(session.host().wall())};
+    }
+    const auto gives_up = [&](RunId id) {
+      const Run& run = *catalog.find(id);
+      return id > order.through || run.gives_up_on(run.settings.beat.train_at(order.at.value()));
+    };
     if (std::ranges::all_of(catalog.open_runs_and_tracks(), gives_up)) return true;
     deadline.enforce();
-    proposer.pursue({GiveUp{through}});
+    proposer.pursue({order});
     return false;
   };
 }

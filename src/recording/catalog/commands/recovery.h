@@ -43,6 +43,7 @@ struct BeginEpoch {
 // The open runs no longer wait for absent storage nodes (Run::gives_up).
 struct GiveUp {
   std::optional<RunId> through;  // Later runs are not meant.
+  std::optional<WallTime> at;    // Nor are later trains.
 };
 
 // No run will get a number up to this one, since a storage node has a folder of that name.

@@ -59,10 +59,9 @@ bool Catalog::execute(const BeginEpoch& command) {
     execute(SetDuty{roster().revision + 1, storage_node(node), Duty::gone});
   }
   execute(SkipRunNumbers{RunId{raw(newest_run()) + command.skipped_runs}});
-  for (const RunId id : open_runs_and_tracks()) {
-    state_.runs.at(id).gives_up = !command.written_off.empty();
-  }
   doubt_open_runs(command.at);
+  for (const RunId id : open_runs_and_tracks()) state_.runs.at(id).gives_up = false;
+  if (!command.written_off.empty()) execute(GiveUp{.at = command.at});
   return true;
 }
 
@@ -96,7 +95,15 @@ bool Catalog::execute(const GiveUp& command) {
   bool any = false;
   for (const RunId id : open_runs_and_tracks()) {
     if (command.through && id > *command.through) continue;
-    any |= !std::exchange(state_.runs.at(id).gives_up, true);
+    Run& run = state_.runs.at(id);
+    std::optional<TrainId> last;
+    if (command.at) {
+      last = std::max({run.settings.beat.train_at(*command.at), run.newest_decided,
+                       run.in_doubt_through.value_or(TrainId{})});
+    }
+    if (run.gives_up_on(last.value_or(kNoHorizon))) continue;
+    run.given_up_through = last;
+    any = run.gives_up = true;
   }
   return any;
 }

@@ -132,10 +132,11 @@ bool Sweeper::can_do_without_slow_disks(const Survey& survey) const {
   const Catalog& catalog = keeper_.catalog();
   const Run* run = catalog.find(survey.range.run);
   if (run == nullptr || !is_track(run->id)) return false;
-  const StorageSet speakers = speakers_for(view_, *run, run->range_first(survey.range.index));
+  const TrainId first = run->range_first(survey.range.index);
+  const StorageSet speakers = speakers_for(view_, *run, first);
   const StorageSet heard = (speakers & survey.answered) - survey.failed - survey.withholding;
   return survey.problems.empty() &&
-         can_do_without(catalog, *run, nodes_to_hear(config_, catalog, *run) - heard);
+         can_do_without(catalog, *run, nodes_to_hear(config_, catalog, *run, first) - heard);
 }
 
 // Builders are at work, and their verdicts have no way here.
@@ -175,11 +176,13 @@ bool Sweeper::is_in_doubt(const Run& run, const Orphan& orphan) const {
 
 // Leaves out the trains of which too few storage nodes can speak. The oldest has the fewest.
 void Sweeper::set_aside_doubted(const Run& run, std::vector<Orphan>& orphans) {
-  if (run.gives_up || orphans.empty() || !is_in_doubt(run, orphans.front())) return;
-  const StorageSet heard = speakers_for(view_, run, orphans.front().train);
-  const StorageSet absent = nodes_to_hear(config_, keeper_.catalog(), run) - heard;
+  const auto is_wanted = [&](const Orphan& orphan) { return !run.gives_up_on(orphan.train); };
+  const auto oldest = std::ranges::find_if(orphans, is_wanted);
+  if (oldest == orphans.end() || !is_in_doubt(run, *oldest)) return;
+  const StorageSet heard = speakers_for(view_, run, oldest->train);
+  const StorageSet absent = nodes_to_hear(config_, keeper_.catalog(), run, oldest->train) - heard;
   if (can_do_without(keeper_.catalog(), run, absent)) return;
-  std::erase_if(orphans, [&](const Orphan& orphan) { return is_in_doubt(run, orphan); });
+  std::erase_if(orphans, [&](const Orphan& it) { return is_wanted(it) && is_in_doubt(run, it); });
   warnings_.push_back(fmt::format(
       "run {} stays open after an outage, because {} may have saved trains of it. Start them with "
       "their own folders. If those are gone for good, run `trainline recover --give-up`",
@@ -218,7 +221,8 @@ void Sweeper::decide(const Survey& survey, const std::vector<Orphan>& orphans) {
 std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, StorageSet heard,
                                        const Orphan& orphan) {
   if (!seen_.contains({run.id, orphan.train})) return {};  // Someone has it now.
-  const StorageSet all = nodes_to_hear(config_, keeper_.catalog(), run);
+  const bool gives_up = run.gives_up_on(orphan.train);
+  const StorageSet all = nodes_to_hear(config_, keeper_.catalog(), run, orphan.train);
   const bool has_proof = can_do_without(keeper_.catalog(), run, all - heard);
   const bool may_have_been_saved = is_in_doubt(run, orphan) && has_proof;
   note_progress(survey, orphan.train);
@@ -244,7 +248,7 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
     return {};
   }
   const bool others_may_know_more =
-      adoption.readable && !run.gives_up && is_unfinished(survey, *adoption.readable);
+      adoption.readable && !gives_up && is_unfinished(survey, *adoption.readable);
   const StorageSet unheard = all - survey.answered;
   if (others_may_know_more && awaits_any_of(unheard | survey.failed, {run.id, orphan.train})) {
     return {};
@@ -255,7 +259,7 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
     return {};
   }
   if (adoption.readable && salvage(run, survey, *adoption.readable)) return {};
-  if (is_unproven && !run.gives_up) return {};
+  if (is_unproven && !gives_up) return {};
 
   Verdict lost{.train = orphan.train,
                .outcome = Outcome::lost,
@@ -324,7 +328,7 @@ void Sweeper::prolong_salvage() {
   std::optional<RunId> held_up;
   for (auto& [train, so_far] : salvaging_) {
     const Run* run = keeper_.catalog().find(train.run);
-    if (!seen_.contains(train) || run->gives_up) continue;
+    if (!seen_.contains(train) || run->gives_up_on(train.train)) continue;
     if (has_room && !meets_floor(keeper_.catalog().rule_for(run->settings), working)) {
       so_far.until = swept_ + patience;
     }
