@@ -44,7 +44,8 @@ std::optional<std::string> note_on_changed_keys(const RunSettings& run, const Co
   const Conversion& now = config.processing.conversion;
   if (run.shape.stages() == 1 && run.needs_constants()) {
     if (states_gain(config, run) && now.adu_per_photon != run.conversion.adu_per_photon) {
-      keys.push_back(fmt::format("processing.adu_per_photon was {:g}", run.conversion.adu_per_photon));
+      keys.push_back(
+          fmt::format("processing.adu_per_photon was {:g}", run.conversion.adu_per_photon));
     }
     if (!config.processing.unstated.ceiling && now.ceiling_adu != run.conversion.ceiling_adu) {
       keys.emplace_back("processing.ceiling_adu was another");

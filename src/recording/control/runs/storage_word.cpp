@@ -17,7 +17,8 @@ bool took_pieces(const Run& run, TrainId train, unsigned node, WallTime by) {
 
 }  // namespace
 
-StorageSet nodes_to_hear(const Config& config, const Catalog& catalog, const Run& run, TrainId train) {
+StorageSet nodes_to_hear(const Config& config, const Catalog& catalog, const Run& run,
+                         TrainId train) {
   StorageSet nodes = quorum_of(config, catalog).voters;
   for (unsigned node = 0; node < config.hall.storage && run.gives_up_on(train); ++node) {
     if (catalog.written_off_in(node) == catalog.epoch()) nodes.insert(node);

@@ -10,7 +10,8 @@ namespace trainline {
 // lost, so it takes the word of all the others.
 
 // The nodes that may have pieces of this open train.
-StorageSet nodes_to_hear(const Config& config, const Catalog& catalog, const Run& run, TrainId train);
+StorageSet nodes_to_hear(const Config& config, const Catalog& catalog, const Run& run,
+                         TrainId train);
 // Whether a train that the rest of them cannot give was never saved.
 bool can_do_without(const Catalog& catalog, const Run& run, StorageSet unheard);
 

@@ -99,7 +99,8 @@ void PieceReceiver::on_tick() {
   reassure_storage(now);
 }
 
-// Only once for each piece, since on a very slow link all seem silent, and no piece would get through.
+// Only once for each piece, since on a very slow link all seem silent, and no piece would get
+// through.
 void PieceReceiver::evict_silent_senders() {
   if (waiting_[kFrames].empty() && waiting_[kSources].empty()) return;
   Instant newest{};

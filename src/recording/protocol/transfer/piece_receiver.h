@@ -72,7 +72,7 @@ class PieceReceiver {
   // Of the pieces of new trains.
   struct Sender {
     Instant heard{};
-    Instant told{};            // That the disk lags.
+    Instant told{};        // That the disk lags.
     std::set<Id> evicted;  // Last time, unless it has sent a whole piece since.
   };
 
