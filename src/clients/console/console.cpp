@@ -76,12 +76,22 @@ class Clock {
   double first_ = to_seconds(std::chrono::system_clock::now());
 };
 
-// Notices that this process has stood still.
+// Notices that this process has stood still while somebody waited for it. An idle one sleeps.
 class Pauses {
  public:
   static constexpr Duration kTickEvery = 500ms;
 
+  // Pauses are noticed for as long as the result lives.
+  [[nodiscard]] std::shared_ptr<void> watch() {
+    if (watchers_ == 0) awake_at_ = devices::boot_clock();
+    ++watchers_;
+    watchers_.notify_one();
+    return {nullptr, [this](void*) { --watchers_; }};
+  }
+
+  // Returns only once there is a watcher.
   void tick() {
+    watchers_.wait(0);
     const Instant now = devices::boot_clock();
     if (now - awake_at_.load() > kShortest) woke_at_ = now;
     awake_at_ = now;
@@ -96,6 +106,7 @@ class Pauses {
 
   std::atomic<Instant> awake_at_ = devices::boot_clock();
   std::atomic<Instant> woke_at_{};
+  std::atomic<unsigned> watchers_ = 0;
 };
 
 http::Response success(const Json& body) { return json_response(200, body); }
@@ -246,8 +257,10 @@ class Console {
     return [this, dialogue = bulletin_.new_viewer()](http::Answer answer) {
       want_news();
       ++unanswered_;
-      dialogue([this, answer = std::move(answer)](http::Message message) {
+      dialogue([this, answer = std::move(answer),
+                watch = pauses_.watch()](http::Message message) mutable {
         --unanswered_;
+        watch.reset();
         answer(std::move(message));
       });
     };
@@ -264,6 +277,7 @@ class Console {
       return respond(failure(Status::invalid, "the query must be percent-encoded"));
     }
     const auto work = [this, endpoint, call = call_with(*request.query)] {
+      const std::shared_ptr<void> watch = pauses_.watch();
       for (;;) {
         // If its time ran out while the console stood still, whoever was asked is not to blame.
         const Instant began = devices::boot_clock();
