@@ -167,6 +167,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [The check before 0.5.0](check-before-0.5.0.md) | A record |
 | [A check before the first fixes landed](check-after-the-first-fixes.md) | A record |
 | [The check of 0.5.0 as released](check-of-0.5.0.md) | A record |
+| [A check of the fixes after 0.5.0](check-of-the-second-fixes.md) | A record |
 | [A check of the steadied tests](check-of-steadied-tests.md) | A record |
 | [CI that repeats itself](repeatable-ci.md) | Replaced in part by [a stalling disk](bugs/refused-by-a-stalling-disk.md) |
 | [The finer rules of 0.5.0, which left the manual](finer-rules.md) | Standing |

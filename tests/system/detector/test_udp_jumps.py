@@ -125,6 +125,8 @@ def test_skipped_ids_cost_no_later_train_while_the_control_nodes_are_away(rig):
     with faults.paused(hall, *hall.spec.nodes("control")):
         since = jump(detector, 300, lead=10)
         await_trigger(detector, since + 110)
+    last = FIRST + 320 + since
+    wait_for("the new IDs", lambda: any(it["train_id"] >= last for it in detector.ledger(run)))
     hall.cli("run", "stop").ok()
     stored = detector.stored(run)
     for trigger in range(since, since + 20):

@@ -113,7 +113,7 @@ def test_a_trip_outlives_a_server_that_dies_straight_after_it(rig):
         pid = hall.pids[server]
         injected.ended(server)
         with suppress(trainline.Unknown):
-            supply.call("tripAndDie", timeout=2)
+            supply.call("tripAndDie", timeout=10)
         wait_for("its death", lambda pid=pid: all(it.group != pid for it in processes()), 60)
         hall.revive(server)
         assert supply.volts == 0

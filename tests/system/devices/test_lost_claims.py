@@ -116,7 +116,7 @@ def test_a_server_that_is_given_a_device_as_the_control_disks_are_lost_stays_out
         wait_for("the stand-in claims", lambda: "deeds-lost" in keys_in_etcd(hall, "deeds"), 60)
         time.sleep(5)  # In which a running server looks at them twice.
         hall.cli("reload")
-        expect.warning(hall, other, f"may still drive {MOTOR}")
+        expect.warning(hall, other, f"may still drive {MOTOR}", timeout_s=60)
 
 
 def await_end_of_stand_ins(hall):
@@ -165,7 +165,7 @@ def test_an_operator_can_start_a_server_while_storage_is_away(rig):
     faults.kill(hall, SERVER, *controls, *hall.spec.nodes("storage"))
     hall.revive(*controls)
     hall.launch(SERVER)
-    expect.warning(hall, SERVER, f"`trainline disown {SERVER}` ends the wait")
+    expect.warning(hall, SERVER, f"`trainline disown {SERVER}` ends the wait", timeout_s=60)
     wait_for("the order", lambda: hall.cli("disown", SERVER, "--yes").code == 0)
     hall.await_up([SERVER])
 

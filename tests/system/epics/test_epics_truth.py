@@ -4,7 +4,7 @@ import subprocess
 from contextlib import suppress
 
 import pytest
-from device_halls import SERVERS, await_value, frozen, trainline
+from device_halls import SERVERS, await_value, events_until, frozen, trainline
 from epics_ioc import MOTOR_FIELDS, record, start_beamline
 
 from trainline_check.rig import faults
@@ -174,9 +174,13 @@ def test_pvs_come_back_though_their_old_connection_stays_silent(rig, monkeypatch
 
 def test_a_motor_keeps_its_state_while_a_move_waits_for_a_slow_stop(rig, monkeypatch):
     ioc, motor = start_motor(rig, monkeypatch, VELO=0.5, DLY=7)
-    motor.set("targetPosition", 7, timeout=60)
-    wait_for("motion", lambda: float(ioc.get("M.RBV")) > 0)
-    motor.set("targetPosition", -7, timeout=60)  # A stop takes a while if it is turning round.
-    motor.stop(timeout=60)
-    motor.set("targetPosition", 0, timeout=60).wait(60)
-    assert "UNKNOWN" not in [state.value for state in motor.history("state")]
+    with motor.subscribe("state") as subscription:
+        motor.set("targetPosition", 7, timeout=60)
+        wait_for("motion", lambda: float(ioc.get("M.RBV")) > 0)
+        # A stop takes a while if it is turning round.
+        motor.set("targetPosition", -7, timeout=60)
+        motor.stop(timeout=60)
+        motor.set("targetPosition", 0, timeout=60).wait(60)
+        last = motor.read("state").time
+        events = events_until(subscription, lambda it: it.property and it.time >= last)
+    assert "UNKNOWN" not in [it.value for it in events]

@@ -167,8 +167,14 @@ def test_a_run_is_refused_while_storage_lacks_its_constants(rig):
     hall = start(rig, dark=True, synthetic=True)
     take_disks(hall, "storage-2", *VICTIMS)
     hall.revive("storage-2", *VICTIMS)
-    reply = hall.cli("run", "start", "--trains", 1)
-    assert reply.code == 3 and "no longer has dark run 1's constants" in reply.err, reply
+
+    def refusal():
+        reply = hall.cli("run", "start", "--trains", 1)
+        assert reply.code == 3, reply
+        return reply.err
+
+    # If the constants had begun to move, it first says that their nodes came back empty.
+    wait_for("the reason", lambda: "no longer has dark run 1's constants" in refusal(), 120)
     record(hall, "--processing", "raw")
     dark = hall.take_dark()
     assert dark.history.totals["constants"]["why_unused"] is None

@@ -220,6 +220,7 @@ def test_a_run_that_begins_after_one_loss_survives_the_next(rig):
 def test_no_run_starts_while_all_nodes_with_a_modules_constants_are_away(rig):
     hall = rig.start(light(rig, storage=7, extra_toml="[recovery]\nrepair_after_s = 600\n"))
     recorded(hall, 1)
+    expect.at_rest(hall)
     holders = holders_of_constants(hall, 1)
     faults.kill(hall, *holders)
 

@@ -31,4 +31,4 @@ def test_a_written_off_folder_is_to_be_kept_while_it_has_trains_of_an_open_range
     order = ("recover", "--without", ",".join(gone), "--yes")
     wait_for("the write-off", lambda: hall.cli(*order).code == 0)
     hall.launch(*gone)
-    expect.warning(hall, "storage-0", "written off", "last copies", timeout_s=20)
+    expect.warning(hall, "storage-0", "written off", "last copies", timeout_s=60)
