@@ -97,6 +97,11 @@ void Channel::on_connection(ca::ConnectionEvent event) {
   self.silent_ = false;
   const bool up = event.operation == ca::kConnectionUp;
   if (up) self.link_ = link_to(ca::ca_host_name(event.channel));
+  // An IOC that has only just been found has had no silence, and is asked for its values after
+  // this.
+  if (up && self.link_->last_heard.load() == WallTime{}) {
+    self.note_heard(std::chrono::system_clock::now());
+  }
   self.was_answered_ = up && !self.is_astray();
   self.must_reopen_ = up && (self.put_orphaned_ || self.is_astray());
   if (up && !self.must_reopen_) {

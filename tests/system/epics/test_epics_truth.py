@@ -2,9 +2,10 @@
 
 import subprocess
 from contextlib import suppress
+from itertools import pairwise
 
 import pytest
-from device_halls import SERVERS, await_value, events_until, frozen, trainline
+from device_halls import SERVERS, await_value, frozen, trainline
 from epics_ioc import MOTOR_FIELDS, record, start_beamline
 
 from trainline_check.rig import faults
@@ -174,13 +175,24 @@ def test_pvs_come_back_though_their_old_connection_stays_silent(rig, monkeypatch
 
 def test_a_motor_keeps_its_state_while_a_move_waits_for_a_slow_stop(rig, monkeypatch):
     ioc, motor = start_motor(rig, monkeypatch, VELO=0.5, DLY=7)
-    with motor.subscribe("state") as subscription:
-        motor.set("targetPosition", 7, timeout=60)
-        wait_for("motion", lambda: float(ioc.get("M.RBV")) > 0)
-        # A stop takes a while if it is turning round.
-        motor.set("targetPosition", -7, timeout=60)
-        motor.stop(timeout=60)
-        motor.set("targetPosition", 0, timeout=60).wait(60)
-        last = motor.read("state").time
-        events = events_until(subscription, lambda it: it.property and it.time >= last)
-    assert "UNKNOWN" not in [it.value for it in events]
+    motor.set("targetPosition", 7, timeout=60)
+    wait_for("motion", lambda: float(ioc.get("M.RBV")) > 0)
+    motor.set("targetPosition", -7, timeout=60)  # A stop takes a while if it is turning round.
+    motor.stop(timeout=60)
+    motor.set("targetPosition", 0, timeout=60).wait(60)
+    assert "UNKNOWN" not in [state.value for state in motor.history("state")]
+
+
+def test_an_ioc_that_has_just_been_found_is_not_doubted(rig, monkeypatch):
+    _, hall, devices = start(rig, monkeypatch, record("motor", "M", **MOTOR_FIELDS), MOTOR_TABLE)
+    devices.timeout = 60
+    motor = devices["D"]
+    for _ in range(8):
+        await_value(motor, "state", "ON")
+        hall.cli("down", *SERVERS).ok()
+        hall.revive(*SERVERS)
+    await_value(motor, "state", "ON")
+    states = motor.history("state")
+    pairs = [it for it in pairwise(states) if (it[0].value, it[1].value) == ("ON", "UNKNOWN")]
+    # A real stall can do so too, but not time after time.
+    assert sum(doubt.time - on.time < 0.001 for on, doubt in pairs) <= 1, states
