@@ -31,6 +31,9 @@ Nine random soaks of the operator's tools, about 480 steps with upgrades from 0.
 
 78,000 new seeds with shared machines and 60,000 with triggers ran on several builds along the way, none on the last. Each failure is fixed, is known issue 2.98, 2.108, 2.111 or 3.69, or was an error of the simulator. None stored a frame as good under another trigger.
 
+On f71ddb8f, `--machines` seeds 500000 to 599999 lost no saved train and gave no wrong answer. In four a run did not finish: 510759, 530172 and 590448 (2.118; the first two have a failing disk, and fail on e4e29838 too), and 544412 (2.119; it has another story there). None has been traced.
+Of `--triggers` seeds 800000 to 809999, 805908 kept a sound module's frames apart.
+
 ## Leads
 
 - With the real EPICS motor record and a made-up controller, 7 to 10 of about 2,000 paused moves never ended. Whether the record or that controller is at fault is not known.
