@@ -56,7 +56,7 @@ def measure_hall(work: Workload) -> Figures:
     ):
         hall.start()
         hall.take_dark(work.dark_trains)
-        warm_up = _warm_up(hall, work.warm_up_trains)
+        warming = warm_up(hall, work.warm_up_trains)
         source_before = _source_cpu_s(hall)
         attempts_before = _attempts(hall)
         with UsageMeter(hall.pids) as meter:
@@ -69,7 +69,7 @@ def measure_hall(work: Workload) -> Figures:
 
         rows = (row for _, row in sorted(run.history.heard().items()))
         complete, partial, lost = (totals[outcome] for outcome in OUTCOMES)
-        details = _times(run) | warm_up
+        details = _times(run) | warming
         if not victim:
             details["extra_attempts"] = (
                 _attempts(hall) - attempts_before - complete - partial - lost
@@ -113,7 +113,7 @@ def measure_hall(work: Workload) -> Figures:
         )
 
 
-def _warm_up(hall: Hall, trains: int) -> dict[str, float]:
+def warm_up(hall: Hall, trains: int) -> dict[str, float]:
     if not trains:
         return {}
     run = hall.record("--processing", "offset", "--trains", trains)
