@@ -73,7 +73,7 @@ def _print_threads(before: Threads, after: Threads, seconds: float) -> None:
         print(f"{role:10} {kind:24} {running:7.2f} {queued:7.2f}")
 
 
-def _measure(hall: Hall, trains: int) -> int:
+def _measure(hall: OwnHall, trains: int) -> int:
     hall.start()
     hall.take_dark(10)
     warm_up(hall, trains)
