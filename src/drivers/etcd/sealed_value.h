@@ -3,7 +3,8 @@
 #include <optional>
 #include <string>
 
-// etcd's store has no checksums, so the log's entries and snapshots each end with one.
+// etcd's store has no checksums, so the log's entries and snapshots each end with one. So do the
+// copies of settings that a control node keeps in etcd's stead.
 namespace trainline::etcd {
 
 std::string sealed(std::string value);

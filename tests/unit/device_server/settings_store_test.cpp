@@ -51,6 +51,21 @@ TEST_F(SettingsOnDisk, KeepsWhatWasNotSyncedThroughEachCrash) {
   expect_after_restart({"1", "2", "3", "4"});
 }
 
+TEST_F(SettingsOnDisk, TakesWhatAnEarlierReleaseWroteSinceForNoDamage) {
+  {
+    SettingsStore store(file());
+    set(store, 1);
+    store.sync();
+  }
+  {
+    Database earlier(file(), 1, "");
+    earlier.run(R"(REPLACE INTO settings VALUES ('a', 'x', '"2"'))");
+    earlier.run("UPDATE taken SET last_number = last_number + 1");
+  }
+  EXPECT_FALSE(SettingsStore::set_aside_if_damaged(file()));
+  EXPECT_EQ(SettingsStore(file()).load().at("a").at("x"), Value("2"));
+}
+
 TEST_F(SettingsOnDisk, IgnoresAnOldBacklogThatAPowerCutBringsBack) {
   {
     SettingsStore store(file());

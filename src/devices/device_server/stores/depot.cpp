@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "device_bus/bus.h"
+#include "etcd/sealed_value.h"
 
 namespace trainline::devices {
 namespace {
@@ -107,10 +108,11 @@ Database& Depot::database() {
 
 void Depot::store(const std::string& server, const Deposit& deposit) {
   for (const DepotEntry& entry : deposit.entries) {
+    const std::string stored = etcd::sealed(entry.bytes);
     database().run(
         "INSERT INTO copies VALUES (?, ?, ?, ?, ?) ON CONFLICT (server, life, name) DO UPDATE "
         "SET round = excluded.round, bytes = excluded.bytes WHERE excluded.round > round",
-        {server, deposit.life, entry.name, entry.round, std::as_bytes(std::span(entry.bytes))});
+        {server, deposit.life, entry.name, entry.round, std::as_bytes(std::span(stored))});
   }
   if (!lives_.insert(deposit.life).second) return;
   database().run(
@@ -127,7 +129,12 @@ std::vector<DepotEntry> Depot::find(const std::string& server, const Inquiry& in
       "SELECT name, round, bytes FROM copies WHERE server = ? AND life = ? AND name > ? "
       "ORDER BY name",
       {server, inquiry.life, inquiry.after}, [&](const Database::Row& row) {
-        entries.push_back({std::string(row.bytes(0)), row.integer(1), std::string(row.bytes(2))});
+        std::optional<std::string> copy = etcd::unsealed(std::string(row.bytes(2)));
+        if (!copy) {
+          spdlog::warn("its copy of {} in {} is damaged", row.bytes(0), file_.string());
+          return true;
+        }
+        entries.push_back({std::string(row.bytes(0)), row.integer(1), std::move(*copy)});
         return (bytes += weight(entries.back())) < kAnswerBytes;
       });
   return entries;

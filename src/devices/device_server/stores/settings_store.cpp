@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "base/archive.h"
+#include "base/crc.h"
 #include "device_protocol/values.h"
 #include "device_server/commands/command_checks.h"
 
@@ -26,6 +27,7 @@ constexpr const char* kSchema = R"(
                                        status INTEGER, cause TEXT);
   CREATE INDEX IF NOT EXISTS commands_by_device ON commands (device, time_ns);
   CREATE TABLE IF NOT EXISTS taken (id INTEGER PRIMARY KEY, last_number INTEGER);
+  CREATE TABLE IF NOT EXISTS checksum (id INTEGER PRIMARY KEY, last_number INTEGER, sum INTEGER);
 )";
 
 struct Entry {
@@ -68,10 +70,40 @@ bool is_end(const CommandRecord& command) {
          command.cause != SettingsStore::kUnderway;
 }
 
-void insert(Database& database, const Entry& entry) {
+// SQLite has no checksums. The table's is the sum of its rows', so a row that is gone shows too.
+std::int64_t checksum_of(std::string_view device, std::string_view property,
+                         std::string_view text) {
+  std::uint32_t crc = 0;
+  for (const std::string_view part : {device, property, text}) {
+    crc = crc32c(std::as_bytes(std::span(part)), crc);
+  }
+  return crc;
+}
+
+// Releases up to 0.5.0 stored none, so what they wrote last passes as it is.
+std::int64_t checked_sum(Database& database, const std::filesystem::path& file) {
+  std::int64_t sum = 0;
+  database.run("SELECT device, property, json FROM settings", {}, [&](const Database::Row& row) {
+    sum += checksum_of(row.bytes(0), row.bytes(1), row.bytes(2));
+    return true;
+  });
+  database.run("SELECT sum FROM checksum NATURAL JOIN taken", {}, [&](const Database::Row& row) {
+    if (row.integer(0) == sum) return false;
+    throw Database::Damaged(file.string() + ": its settings do not match their checksum");
+  });
+  return sum;
+}
+
+void insert(Database& database, const Entry& entry, std::int64_t& checksum) {
   const auto& [device, texts, command] = entry;
   for (const auto& [property, text] : texts) {
+    database.run("SELECT device, property, json FROM settings WHERE device = ? AND property = ?",
+                 {device, property}, [&](const Database::Row& old) {
+                   checksum -= checksum_of(old.bytes(0), old.bytes(1), old.bytes(2));
+                   return false;
+                 });
     database.run("REPLACE INTO settings VALUES (?, ?, ?)", {device, property, text});
+    checksum += checksum_of(device, property, text);
   }
   if (!command) return;
   if (is_end(*command)) {
@@ -108,6 +140,7 @@ std::int64_t number_from(Database& database, const char* query) {
 
 SettingsStore::SettingsStore(const std::filesystem::path& file)
     : database_(file, kFormat, kSchema),
+      checksum_(checked_sum(database_, file)),
       backlog_(file.string() + "-backlog", number_from(database_, "SELECT last_number FROM taken"),
                std::bind_front(&SettingsStore::take, this)),
       inherited_through_(number_from(database_, "SELECT coalesce(max(rowid), 0) FROM commands")) {}
@@ -166,12 +199,15 @@ std::unique_lock<std::mutex> SettingsStore::up_to_date() {
 }
 
 void SettingsStore::take(const Backlog::Entries& entries) {
+  std::int64_t checksum = checksum_;
   database_.transaction([&] {
     for (const auto& [number, bytes] : entries) {
-      if (const auto entry = from_archive<Entry>(bytes)) insert(database_, *entry);
+      if (const auto entry = from_archive<Entry>(bytes)) insert(database_, *entry, checksum);
     }
     database_.run("REPLACE INTO taken VALUES (0, ?)", {entries.rbegin()->first});
+    database_.run("REPLACE INTO checksum VALUES (0, ?, ?)", {entries.rbegin()->first, checksum});
   });
+  checksum_ = checksum;
   unsynced_ = true;
 }
 

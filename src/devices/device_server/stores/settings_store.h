@@ -19,6 +19,7 @@ class SettingsStore {
 
   static constexpr const char* kUnderway = "underway";
 
+  // Throws Database::Damaged if the settings are not those that were stored.
   explicit SettingsStore(const std::filesystem::path& file);
   // If the file is too damaged to start from, renames it and its backlog, and returns true.
   static bool set_aside_if_damaged(const std::filesystem::path& file);
@@ -46,6 +47,7 @@ class SettingsStore {
   std::mutex mutex_;
   Database database_;
   bool unsynced_ = false;
+  std::int64_t checksum_;  // Of the table of settings.
   Backlog backlog_;
   std::int64_t inherited_through_;  // The last command's row that an earlier process stored.
 };
