@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "config/common_keys.h"
 #include "config/processing_section.h"
 #include "config/roster.h"
 #include "launch/drain_mark.h"
@@ -29,7 +30,8 @@ Upkeep::Upkeep(Host& host, const Config& config, Node& node)
       self_(host.self()),
       node_(node),
       duty_(host, node, drain_mark_of(config, self_)),
-      folder_(identity_of(config.node_dir(self_))) {}
+      folder_(identity_of(config.node_dir(self_))),
+      file_keys_(common_keys(config)) {}
 
 void Upkeep::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (const auto* news = std::get_if<RosterNews>(&message)) {
@@ -58,6 +60,7 @@ void Upkeep::describe(nlohmann::json& status) {
   status["config"] = config_.file.string();
   status["roster"] = std::to_string(roster_of(config_).fingerprint());
   status["processing"] = processing_keys(config_.processing, self_.role);
+  status["file_keys"] = file_keys_;
   if (!reload_refusal_.empty()) status["reload_refusal"] = reload_refusal_;
   // A storage node reads its folder's label, and says more.
   const bool keeps_data = self_.role == Role::control || self_.role == Role::device_server;
@@ -77,6 +80,7 @@ void Upkeep::reload() {
         check_inputs(next, {&self_, 1});
       }
     });
+    file_keys_ = common_keys(config_);
   } catch (const std::exception& error) {
     reload_refusal_ = error.what();
     spdlog::warn("keeps its nodes and devices: {}", reload_refusal_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <utility>
 
@@ -28,6 +29,7 @@ class Upkeep final : public NodeWrapper {
   Node& node_;
   DutyKeeper duty_;
   std::pair<std::uint64_t, std::uint64_t> folder_;  // The device and inode that it started with.
+  std::map<std::string, std::string> file_keys_;
   std::string reload_refusal_;
   Readiness readiness_;
   Instant born_ = std::chrono::steady_clock::now();

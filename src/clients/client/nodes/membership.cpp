@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <iterator>
+#include <map>
 #include <ranges>
 #include <set>
 #include <thread>
@@ -14,6 +17,7 @@
 #include "client/nodes/duty_control.h"
 #include "client/nodes/status.h"
 #include "client/runs/run_facts.h"
+#include "config/common_keys.h"
 #include "config/processing_section.h"
 #include "config/roster.h"
 #include "config/survival.h"
@@ -226,18 +230,26 @@ bool has_other_devices(const Config& config, const NodeStatus& status) {
   return status.fields.value("device_tables", tables) != tables;
 }
 
-// Empty if the node has this file's [processing], or has not said.
+using Keys = std::map<std::string, std::string>;
+
+// None if the node has not said.
+std::set<std::string> differing_keys(const Keys& own, const NodeStatus& status, const char* field) {
+  Keys differing;
+  std::ranges::set_symmetric_difference(own, status.fields.value(field, own),
+                                        std::inserter(differing, differing.end()));
+  const auto names = differing | std::views::keys;
+  return {names.begin(), names.end()};
+}
+
+// Empty if the node runs with this file's [processing].
 std::string misfit_of_processing(const Config& config, const NodeStatus& status) {
-  const auto own = processing_keys(config.processing, status.node.role);
-  const auto theirs = status.fields.value("processing", own);
-  std::vector<std::string> keys;
-  for (const auto& [key, value] : own) {
-    if (!theirs.contains(key) || theirs.at(key) != value) keys.push_back("processing." + key);
-  }
+  const auto keys =
+      differing_keys(processing_keys(config.processing, status.node.role), status, "processing");
   if (keys.empty()) return {};
   return fmt::format(
-      "it differs from this file in {}; copy this file to each machine, and restart the hall",
-      fmt::join(keys, ", "));
+      "it differs from this file in processing.{}; copy this file to each machine, and restart the "
+      "hall",
+      fmt::join(keys, ", processing."));
 }
 
 // The roster goes by way of the catalog. A device server must claim its new devices, and start
@@ -266,6 +278,7 @@ ReloadReport reload_hall(const Config& config) {
   require_own_hall(config);
   refuse_to_drop_working_nodes(config);
   const std::string roster = std::to_string(roster_of(config).fingerprint());
+  const Keys own_keys = common_keys(config);
   ReloadReport report;
   auto statuses = query_status(config, {.patience = kPatience, .order = ReloadRequest{}});
   await_changes(config, statuses);
@@ -293,6 +306,9 @@ ReloadReport reload_hall(const Config& config) {
       fail(status.fields["device_shortfall"].get<std::string>());
     } else if (const std::string misfit = misfit_of_processing(config, status); !misfit.empty()) {
       fail(misfit);
+    } else if (const auto keys = differing_keys(own_keys, status, "file_keys"); !keys.empty()) {
+      fail(fmt::format("its file differs from this one in {}; copy this one to its machine",
+                       fmt::join(keys, ", ")));
     } else {
       report.reloaded.push_back(status.node);
     }
