@@ -6,6 +6,6 @@ A model that was testing the operator's tools found it.
 
 **Cause.** A running node of another release counted as one that is still to become ready.
 
-**Fix.** It counts as a failure. `doctor` checks the machine, and still says nothing of it.
+**Fix.** It counts as a failure. `doctor` had called such a machine healthy, and now counts a node of another release or hall as a problem. That costs one more round of questions.
 
-**Test.** `test_sick_machines.py::test_up_fails_while_a_node_of_another_release_runs`.
+**Tests.** `test_up_fails_while_a_node_of_another_release_runs` and `test_doctor_names_a_node_of_another_release`.

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
 #include <set>
 
 #include "base/process.h"
@@ -25,6 +26,7 @@
 #include "launch/protection_checks.h"
 #include "launch/roles.h"
 #include "launch/secrets.h"
+#include "net/another_release.h"
 #include "net/tcp_info.h"
 #include "security/credentials.h"
 #include "udp/udp_checks.h"
@@ -50,6 +52,7 @@ class Doctor {
                                       {"programs", &Doctor::programs},
                                       {"inputs", &Doctor::inputs},
                                       {"ports", &Doctor::ports},
+                                      {"running nodes", &Doctor::running_nodes},
                                       {"sockets", &Doctor::sockets},
                                       {"packets", &Doctor::packets},
                                       {"clock", &Doctor::clock},
@@ -169,6 +172,22 @@ class Doctor {
            "Choose a hall.base_port at least 2000 below that range.");
     }
     return fmt::format("those needed in {}-{} are free, or used by this hall", first, last);
+  }
+
+  std::string running_nodes() {
+    std::map<std::string, std::vector<NodeId>> strangers;
+    for (const NodeStatus& status : statuses()) {
+      if (status.is_stranger()) strangers[status.fields.at("cause")].push_back(status.node);
+    }
+    for (const auto& [cause, nodes] : strangers) {
+      const std::string others =
+          nodes.size() > 1 ? fmt::format(" and {} more", nodes.size() - 1) : "";
+      note(problem, fmt::format("{}{}: {}", node_name(nodes.front()), others, cause),
+           cause.starts_with(net::kAnotherRelease)
+               ? "Run `trainline down` with that release, on every machine."
+               : "");
+    }
+    return "none is of another release or hall";
   }
 
   std::string sockets() {

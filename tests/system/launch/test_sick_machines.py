@@ -3,7 +3,7 @@
 import json
 import socket
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 
 from halls import need_privileges
 
@@ -53,8 +53,8 @@ def test_status_names_a_node_of_another_release(rig):
     assert node["state"] == "unresponsive" and "another release" in node["warnings"][0]
 
 
-def test_up_fails_while_a_node_of_another_release_runs(rig):
-    hall = configure(rig)
+@contextmanager
+def builder_of_another_release(hall):
     port = hall.cli.status()["builder-0"]["ports"][0]
     crc = 0  # A node is known to run by a socket that is named for its data_dir's CRC-64.
     for byte in f"{hall.folder / 'data'}/".encode():
@@ -76,7 +76,22 @@ def test_up_fails_while_a_node_of_another_release_runs(rig):
         lock.listen(1024)
         pool.submit(greet_all, server)
         try:
-            reply = hall.cli("up", "--detach", "builder-0", as_json=False)
+            yield
         finally:
             server.shutdown(socket.SHUT_RDWR)
+
+
+def test_up_fails_while_a_node_of_another_release_runs(rig):
+    hall = configure(rig)
+    with builder_of_another_release(hall):
+        reply = hall.cli("up", "--detach", "builder-0", as_json=False)
     assert reply.code == 1 and "another release" in reply.err, reply
+
+
+def test_doctor_names_a_node_of_another_release(rig):
+    hall = configure(rig)
+    with builder_of_another_release(hall):
+        reply = hall.cli("doctor", timeout_s=60)
+    problems = [it["found"] for it in json.loads(reply.out)["checks"] if it["level"] == "problem"]
+    assert reply.code == 1
+    assert any("builder-0: it runs another release" in it for it in problems), reply
