@@ -1,11 +1,16 @@
-# A replaced archive that is moved is forgotten for freed runs (open)
+# A replaced archive that was moved was forgotten for freed runs
 
-A model that was testing the operator's tools found it.
+A model that was testing the operator's tools found it, and another fixed it.
 
-**How it shows.** Freed runs are exported into a new archive, which is then mounted at another path. `fetch` and `verify` work, but `run delete` says that there may be no other copy.
+**How it showed.** Freed runs were exported into a new archive, which was then mounted at another path. `fetch` and `verify` worked, but `run delete` said that there might be no other copy.
 
-**Cause, by reading.** The catalog has the export that was ordered by hand under its path, and not under the archive's ID. So it does not move with the archive, whose own entry lists no freed range.
+**Cause.** The catalog has an export that was ordered by hand under its path, so it does not move with the archive. `run delete` looked only where the catalog said.
 
-No fix was tried. It would change the rules by which the catalog's stored log is replayed.
+**Fix.** For a run with freed trains it also reads the run's folder in today's archive, as `fetch` and `verify` do. The proof is the same: every byte of a whole export.
+The catalog is unchanged, so `run show` still lists the former paths.
 
-**Test.** `test_known_archive.py::test_a_freed_run_that_was_exported_to_a_new_archive_moves_with_it` is expected to fail.
+**A wrong guess** was that the new archive has an entry of its own for the run, which only is not complete. A run that is wholly freed gets none.
+
+**Cost.** Up to 5 s more for deleting a freed run while the archive hangs under a path that the catalog does not have.
+
+**Test.** `test_a_freed_run_that_was_exported_to_a_new_archive_moves_with_it`.

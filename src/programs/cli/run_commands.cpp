@@ -110,7 +110,7 @@ Exit remove(const Invocation& invocation, RunId run, bool yes) {
     if (isatty(STDIN_FILENO) == 0) {
       return complain(Exit::usage, "there is no terminal to ask on; add --yes to delete the run");
     }
-    shown = find_other_copy(summary.run, summary.tracks);
+    shown = find_other_copy(summary.run, summary.tracks, invocation.config().archive);
     if (!user_confirms(summary, shown->text)) return complain(Exit::failed, "nothing was deleted");
   }
   // The question may have waited for hours.
@@ -118,7 +118,7 @@ Exit remove(const Invocation& invocation, RunId run, bool yes) {
       shown && !shown->is_proved
           ? *shown
           : find_other_copy(shown ? client.summary_before_change(run).run : summary.run,
-                            summary.tracks);
+                            summary.tracks, invocation.config().archive);
   if (shown && shown->is_proved && !copy.is_proved) {
     return complain(Exit::failed, "nothing was deleted. " + copy.text);
   }

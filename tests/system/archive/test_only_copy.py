@@ -257,3 +257,18 @@ def test_runs_are_still_archived_after_the_catalog_was_restored_to_a_shorter_log
         hall.wipe(node)
     hall.revive(*controls)
     await_archived(hall, record(hall))
+
+
+def test_a_freed_run_that_was_exported_to_a_new_archive_moves_with_it(rig):
+    hall, folder, _ = with_freed_run(rig)
+    hall.kill_everything()
+    archives.move_archive(rig, hall, new := rig.folder / "new")
+    hall.start()
+    hall.cli("archive", "init").ok()
+    hall.cli("export", 1, new / folder.name).ok()
+    shutil.rmtree(folder.parent)
+    hall.kill_everything()
+    archives.move_archive(rig, hall, new.rename(rig.folder / "moved"))
+    hall.start()
+    archives.await_archived(hall, archives.record(hall))
+    assert hall.cli("run", "delete", 1, "--yes").one()["archived"]

@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <future>
 #include <ranges>
 #include <set>
 #include <thread>
 
+#include "catalog/run_folder_name.h"
 #include "client/runs/run_facts.h"
 #include "files/folders/archive_label.h"
 #include "files/folders/manifest.h"
@@ -74,22 +76,39 @@ Lack find_lack_in_time(const Run& run, const Export& copy, Depth depth) {
       to_seconds(patience), copy.folder);
 }
 
+Lack find_lack_with_tracks(const Run& run, std::span<const Run> tracks, const Export& copy) {
+  Lack lack = find_lack_in_time(run, copy, Depth::sizes);
+  if (!lack) lack = find_lack_in_time(run, copy, Depth::every_byte);
+  for (const Run& track : tracks) {
+    if (lack) break;
+    lack = find_lack_in_time(track, copy, Depth::every_byte);
+    if (lack) lack = fmt::format("as for {}, {}", track.settings.source.value().name, *lack);
+  }
+  return lack;
+}
+
+OtherCopy proved(const Export& copy) {
+  return {true, fmt::format("It is archived in {}, which stays.", copy.folder)};
+}
+
 }  // namespace
 
-OtherCopy find_other_copy(const Run& run, std::span<const Run> tracks) {
+OtherCopy find_other_copy(const Run& run, std::span<const Run> tracks,
+                          const ArchiveConfig& archive) {
   std::vector<std::string> doubts;
   std::set<std::string> seen;
   for (const Export& copy : run.exports | std::views::reverse) {
     if (copy.state != Export::State::complete || !seen.insert(copy.folder).second) continue;
-    Lack lack = find_lack_in_time(run, copy, Depth::sizes);
-    if (!lack) lack = find_lack_in_time(run, copy, Depth::every_byte);
-    for (const Run& track : tracks) {
-      if (lack) break;
-      lack = find_lack_in_time(track, copy, Depth::every_byte);
-      if (lack) lack = fmt::format("as for {}, {}", track.settings.source.value().name, *lack);
-    }
-    if (!lack) return {true, fmt::format("It is archived in {}, which stays.", copy.folder)};
+    const Lack lack = find_lack_with_tracks(run, tracks, copy);
+    if (!lack) return proved(copy);
     doubts.push_back(fmt::format("to {}, but {}", copy.folder, *lack));
+  }
+  // What was freed to an earlier archive reaches today's by hand, and may have moved with it since.
+  if (archive.exists() &&
+      std::ranges::any_of(run.placements | std::views::values, &Placement::is_freed)) {
+    const Export copy{.folder = archive.dir / run_folder_name(run.id)};
+    if (!seen.contains(copy.folder) && !find_lack_with_tracks(run, tracks, copy))
+      return proved(copy);
   }
   if (!doubts.empty()) {
     return {false, fmt::format("It was exported {}, so there may be no other whole copy.",

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "catalog/run.h"
+#include "config/config.h"
 
 namespace trainline {
 
@@ -12,8 +13,9 @@ struct OtherCopy {
   std::string text;        // A sentence about it, for whoever is about to delete the run.
 };
 
-// Looks at all of the run's complete exports. Runs must be deleted when the archive hangs, or is
-// too large to read, so it gives up in time.
-OtherCopy find_other_copy(const Run& run, std::span<const Run> tracks);
+// Looks at all of the run's complete exports, and for a freed run in the archive. Runs must be
+// deleted when the archive hangs, or is too large to read, so it gives up in time.
+OtherCopy find_other_copy(const Run& run, std::span<const Run> tracks,
+                          const ArchiveConfig& archive);
 
 }  // namespace trainline
