@@ -7,3 +7,6 @@ The lock comes with nats.c 3.11, which Debian 12 lacks. It ships no static libra
 
 A model weighed two more ways later, and built neither. With nats.c's event-loop interface one thread would read and write, but its ping timer would still close the connection from another, and the library's source was not checked for that.
 A client of our own for the few NATS verbs in use would end both faults. It would change every device link, and there was no time left to test that.
+
+A third model tried to force the crash. An exit handler that sleeps kept the process alive for 2 s after OpenSSL's own had run, with links that were idle, subscribed, being read or being opened. None of ten such programs crashed.
+So only the moment of the clean-up itself can be at risk, and there is still no test that fails.

@@ -14,6 +14,7 @@ The cost is that a passing trouble may free newer ranges a little early.
 Still open: an exporter that is paused while it holds a manifest's lock keeps that run from being listed until it goes on. Other runs are archived meanwhile, and `status` names the run after a minute.
 Taking the lock away, by renaming a copy over the manifest, was worked through and not built. A file system cannot fence the paused process. When it goes on, it renames `.drafts/NAME.part`, which is by then
 its successor's half-written file, and lists that with a matching checksum. Nor does the lock say who holds it: it may be a user's `fetch` that has been replacing only copies for an hour.
+A later reading found more to fence: the holder appends to the manifest by its path, and clears the folder's other drafts.
 Waiting loses nothing, since the hall keeps what is not listed.
 
 The tests are in `test_stuck_exports.py`.

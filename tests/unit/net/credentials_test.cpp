@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
@@ -98,6 +99,68 @@ TEST_F(CredentialsTest, NodesWithTheSameSecretsExchangePayloads) {
   ASSERT_TRUE(control.sees_messages(1));
   EXPECT_TRUE(
       std::ranges::equal(control.seen().messages[0].payload.span(), patterned(100'000).span()));
+}
+
+// Carries connections to `target`, and changes a letter wherever it sees `word`.
+class FaultyLink {
+ public:
+  FaultyLink(const net::Endpoint& own, net::Endpoint target, std::string word)
+      : acceptor_(context_, own), target_(std::move(target)), word_(std::move(word)) {
+    accept();
+    thread_ = std::jthread([this] { context_.run(); });
+  }
+  ~FaultyLink() { context_.stop(); }
+
+ private:
+  using Side = std::shared_ptr<net::Socket>;
+
+  void accept() {
+    const auto caller = std::make_shared<net::Socket>(context_);
+    acceptor_.async_accept(*caller, [this, caller](net::ErrorCode error) {
+      const auto listener = std::make_shared<net::Socket>(context_);
+      listener->connect(target_, error);
+      carry(caller, listener);
+      carry(listener, caller);
+      accept();
+    });
+  }
+
+  void carry(const Side& from, const Side& to) {
+    const auto bytes = std::make_shared<std::string>(65536, '\0');
+    from->async_read_some(asio::buffer(*bytes), [=, this](net::ErrorCode error, std::size_t size) {
+      if (const auto at = bytes->find(word_); at != std::string::npos) ++bytes->at(at);
+      if (!error) asio::write(*to, asio::buffer(*bytes, size), error);
+      if (!error) return carry(from, to);
+      to->close(error);
+    });
+  }
+
+  asio::io_context context_;
+  asio::ip::tcp::acceptor acceptor_;
+  net::Endpoint target_;
+  std::string word_;
+  std::jthread thread_;
+};
+
+// Known issue 3.11.
+TEST_F(CredentialsTest, APieceThatIsChangedOnItsWayIsNotTaken) {
+  TestPeer control(config, kControl);
+  Config beyond = as(Rank::node);
+  beyond.hall.base_port += kHallPorts;
+  const FaultyLink link({control_endpoint().address(), address_of(beyond, kControl).port},
+                        control_endpoint(), std::string(16, 'x'));
+  TestPeer builder(beyond, kBuilder);
+  ASSERT_TRUE(builder.sees_links(kControl, {true}));
+  const Bytes piece = Bytes::allocate(10'000);
+  std::ranges::fill(piece.span(), std::byte{'x'});
+  builder.send(kControl, PieceData{}, piece);
+  ASSERT_TRUE(eventually([&] {
+    return !control.seen().messages.empty() || control.seen().links[kBuilder].size() > 1;
+  }));
+  const auto taken = control.seen().messages;
+  const bool is_changed =
+      !taken.empty() && !std::ranges::equal(taken[0].payload.span(), piece.span());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_changed), "is_changed");
 }
 
 TEST_F(CredentialsTest, ACallerCannotRiseAboveItsKey) {
