@@ -85,7 +85,15 @@ void Catalog::apply(std::string_view entry, const Observer& observer) {
 }
 
 void Catalog::apply_old(std::span<const std::string> entries) {
-  check(old_ || state_.index == 0, "no entry of an old format follows a new one");
+  // An earlier release that is started on an upgraded log writes to it before it reads as far as
+  // today's entries, and exits. It has served nobody, so its entries count for nothing.
+  if (!old_ && state_.index != 0) {
+    for (std::size_t left = entries.size(); left != 0; --left) {
+      ++state_.index;
+      state_.history *= kHistoryMultiplier;
+    }
+    return;
+  }
   old_ = old_formats::after_entries(old_, entries);
   state_ = old_formats::state_of(*old_);
   index_all_runs();

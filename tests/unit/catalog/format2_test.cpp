@@ -23,6 +23,31 @@ TEST(Format2, TheOldLogGivesTheCatalogThatItGaveThen) {
   EXPECT_NE(replayed.find(kPhotonRun)->uid, RunUid{});
 }
 
+TEST(Format2, WhatAnEarlierReleaseAddsToAnUpgradedLogCountsForNothing) {
+  Catalog singly = stored_catalog();
+  singly.apply(encode_entry({.nonce = 1, .commands = {Barrier{1}}}));
+  Catalog together = singly;
+  const Catalog before = singly;
+
+  std::vector<std::string> entries;
+  for (const std::string_view entry : format2::kSampleLog) {
+    singly.apply(entries.emplace_back(bytes_of(entry)));
+  }
+  together.apply_old(entries);
+  EXPECT_EQ(singly.snapshot(), together.snapshot());
+  EXPECT_EQ(singly.index(), before.index() + entries.size());
+  EXPECT_EQ(singly.newest_run(), before.newest_run());
+  EXPECT_EQ(singly.log_end(), before.log_end());
+
+  bool is_applied = false;
+  singly.apply(encode_entry({.nonce = 2,
+                             .commands = {Barrier{2}},
+                             .basis = before.log_end(),
+                             .identity = before.identity()}),
+               [&](const Command& /*command*/) { is_applied = true; });
+  EXPECT_TRUE(is_applied);
+}
+
 TEST(Format2, AnOldRunsLedgerBlockKeepsItsBytesAndItsChecksum) {
   const Catalog catalog = Catalog::from_snapshot(stored_catalog().snapshot()).value();
   const Bytes block = catalog.find(kPhotonRun)->ledger_bytes(0);
