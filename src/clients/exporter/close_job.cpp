@@ -31,6 +31,14 @@ Indexes find_unlisted(const Destination& destination, Indexes ranges) {
   return ranges;
 }
 
+// The folder was whole once, and still has these ranges.
+bool has_kept(const Destination& destination, const Indexes& ranges) {
+  if (!find_unlisted(destination, ranges).empty()) return false;
+  const std::optional<Manifest> manifest =
+      read_manifest(destination.folder(), destination.heading().run);
+  return manifest && manifest->has_been_complete;
+}
+
 void remove_jobs_drafts(const fs::path& folder, RunId run) {
   const std::string prefix = drafts_prefix(run);
   const std::regex job_number("[0-9a-f]{16}");
@@ -80,6 +88,8 @@ class CloseJob final : public Job {
   Outcome advance() override {
     if (unlisted_.result() == nullptr) return std::nullopt;
     if (!unlisted_.result()->empty()) return list_again(*unlisted_.result());
+    const std::optional<bool> whole = is_whole();
+    if (!whole) return std::nullopt;
     if (!opening_) opening_.emplace(session(), destination());
     FetchContext& context = opening_->context();
     if (!opening_->advance() || !has_tables(context) || !constants_.load(context) ||
@@ -89,7 +99,7 @@ class CloseJob final : public Job {
     if (sealed_.idle()) {
       sealed_.start(session().host(),
                     [destination = destination(), manifest = context.manifest,
-                     writer = context.writer, is_whole = is_whole(), is_alone = is_alone()] {
+                     writer = context.writer, is_whole = *whole, is_alone = is_alone()] {
                       return seal(destination, manifest, *writer, is_whole, is_alone);
                     });
     }
@@ -99,7 +109,9 @@ class CloseJob final : public Job {
 
  private:
   // An `export` into the archive may have put back a freed range that the archive's own has lost.
-  [[nodiscard]] bool is_whole() const {
+  // And a folder may have freed ranges from before its archive got a new label. Nothing until that
+  // has been looked at.
+  std::optional<bool> is_whole() {
     std::set<std::uint32_t> listed(listed_.begin(), listed_.end());
     for (const Export& other : run().exports) {
       if (other.archive != ArchiveId{} || destination().folder() != other.folder) continue;
@@ -107,7 +119,16 @@ class CloseJob final : public Job {
         if (done.listed) listed.insert(range);
       }
     }
-    return listed.size() == decided_ranges(run());
+    if (listed.size() == decided_ranges(run())) return true;
+    if (!destination().is_archive()) return false;
+    if (kept_.idle()) {
+      Indexes others;
+      for (std::uint32_t range = 0; range < decided_ranges(run()); ++range) {
+        if (!listed.contains(range)) others.push_back(range);
+      }
+      kept_.start(session().host(), std::bind_front(has_kept, destination(), others));
+    }
+    return kept_.result() == nullptr ? std::nullopt : std::optional(*kept_.result());
   }
 
   [[nodiscard]] bool is_alone() const {
@@ -140,6 +161,7 @@ class CloseJob final : public Job {
   Tally tally_;
   Indexes listed_;
   DiskWork<Indexes> unlisted_;
+  DiskWork<bool> kept_;
   std::optional<Opening> opening_;
   std::unique_ptr<BatchFetch> tables_;
   bool has_tables_ = false;
