@@ -17,4 +17,4 @@ A mark in etcd that holds for one Raft term was considered for the third. It wou
 ## Cost
 
 Both are for halls of several hosts. After such a loss, each server that was not running takes a `disown`. After all control nodes have restarted, a server starts only once enough storage nodes are up, or on a `disown` while it waits.
-A device that is out of the configuration as the hall serves again gets no stand-in, and is later taken for a new one. (`test_a_device_that_was_not_configured_as_the_control_disks_were_lost_keeps_its_server`.) Closing that needs the claims in the catalog, which was not tried.
+A device that is out of the configuration as the hall serves again gets no stand-in, and is later taken for a new one. (`test_a_device_that_was_not_configured_as_the_control_disks_were_lost_keeps_its_server`.) That was [fixed later](unconfigured-device-taken-for-new.md).

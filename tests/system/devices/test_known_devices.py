@@ -1,13 +1,15 @@
 """Known issues of devices."""
 
 import time
+from base64 import b64encode
 
 import device_halls
 import pytest
 from device_halls import await_value, events_until, trainline
+from security.test_security import ETCD_RELAY, ask, port, tls
 
-from devices.test_device_claims import SERVER, TABLE
-from devices.test_lost_claims import await_end_of_stand_ins, lose_control_disks
+from devices.test_device_claims import SERVER, start
+from devices.test_lost_claims import await_end_of_stand_ins, keys_in_etcd, lose_control_disks
 from devices.test_python_devices import table
 from trainline_check.rig import faults
 from trainline_check.rig.waiting import wait_for
@@ -65,27 +67,24 @@ def test_a_restore_writes_values_that_are_rounded_at_most_twice(rig):
 
 
 @known
-def test_a_device_that_was_not_configured_as_the_control_disks_were_lost_keeps_its_server(rig):
-    other = "device-server-1"
-    own = f'[[devices]]\nname = "OWN"\nclass = "motor"\nserver = "{other}"\n'
-    motor = f'{TABLE}\nserver = "{SERVER}"\n'
-    spec = rig.spec(extra_toml=own + motor, hall_keys={"device_servers": 2})
-    hall = rig.configure(spec, apart=[SERVER])
-    hall.start()
-    hall.revive(SERVER, other)
-    config = hall.cli.config
-    whole = config.read_text()
-    with faults.paused(hall, SERVER):
-        config.write_text(whole.replace(motor, ""))
-        lose_control_disks(hall)
-        await_end_of_stand_ins(hall)
-        config.write_text(whole.replace(motor, motor.replace(SERVER, other)))
-        hall.cli("reload")
+def test_a_loss_of_control_disks_under_an_earlier_release_takes_no_disown(rig):
+    hall, _ = start(rig, apart=[SERVER])
+    lose_control_disks(hall)
+    await_end_of_stand_ins(hall)
+    faults.kill(hall, SERVER)
+    # 0.5.0 left no mark of having made up for the loss.
+    mark = {"key": b64encode(b"deeds-lost").decode()}
+    relay, credentials = port(hall, "control-0", ETCD_RELAY), tls(hall, "node")
+    wait_for("its removal", lambda: ask(relay, "/v3/kv/deleterange", credentials, mark))
+    faults.kill(hall, *(controls := hall.spec.nodes("control")))
+    hall.revive(*controls)
+    hall.launch(SERVER)
+    pid = hall.pids[SERVER]
 
-        def refuses():
-            status = hall.cli.status()[other]
-            if status.get("devices") == 2:
-                raise StillOpen
-            return "may still drive" in str(status)
+    def is_up():
+        if all(it.pid != pid for it in hall.processes()):
+            wait_for("its stand-in", lambda: "/lost/" in str(keys_in_etcd(hall, "deeds")))
+            raise StillOpen
+        return hall.cli.status()[SERVER]["state"] == "up"
 
-        wait_for("it to take the device or refuse it", refuses, 60)
+    wait_for("it to start or exit", is_up, 90)

@@ -127,6 +127,38 @@ def await_end_of_stand_ins(hall):
     wait_for("the stand-in claims to go", are_gone, 60)
 
 
+@pytest.mark.parametrize("others", [True, False])
+def test_a_device_that_was_not_configured_as_the_control_disks_were_lost_keeps_its_server(
+    rig, others
+):
+    other = "device-server-1"
+    own = f'[[devices]]\nname = "OWN"\nclass = "motor"\nserver = "{other}"\n'
+    motor = f'{TABLE}\nserver = "{SERVER}"\n'
+    spec = rig.spec(extra_toml=own + motor, hall_keys={"device_servers": 2})
+    hall = rig.configure(spec, apart=[SERVER])
+    hall.start()
+    hall.revive(SERVER, other)
+    config = hall.cli.config
+    whole = config.read_text()
+    with faults.paused(hall, SERVER):
+        config.write_text(whole.replace(motor if others else own + motor, ""))
+        lose_control_disks(hall)
+        await_end_of_stand_ins(hall)
+        config.write_text(whole.replace(motor, motor.replace(SERVER, other)))
+        hall.cli("reload")
+
+        def refuses():
+            status = hall.cli.status()[other]
+            assert status.get("devices") != 2, "two servers drive the motor"
+            return "may still drive" in str(status) and "disown former-servers" in str(status)
+
+        wait_for("it to take the device or refuse it", refuses, 60)
+    faults.kill(hall, SERVER)
+    hall.cli("disown", SERVER, "--yes").ok()
+    assert hall.cli("disown", "former-servers", "--yes").one()["held_devices"]
+    wait_for("it to take the device", lambda: hall.cli.status()[other].get("devices") == 2, 60)
+
+
 def test_no_server_starts_on_the_word_of_old_control_disks(rig, tmp_path):
     hall, _ = start(rig, apart=[SERVER])
     twin = Twin(rig, hall)

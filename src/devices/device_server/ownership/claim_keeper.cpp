@@ -184,7 +184,8 @@ void ClaimKeeper::require_all_claims() {
 std::string ClaimKeeper::find_lost_claim(const ClaimSet& set) {
   if (one_machine_ || set.was_confirmed || set.claims.empty()) return "";
   require_all_claims();
-  for (const Registry::Entry& entry : registry_.list()) {
+  const std::vector<Registry::Entry> entries = registry_.list();
+  for (const Registry::Entry& entry : entries) {
     const std::optional<Claim> claim = stands_in(entry) ? decode_claim(entry.claim) : std::nullopt;
     if (!claim) continue;
     if (const auto device = claim->any_of(set.devices)) {
@@ -194,6 +195,13 @@ std::string ClaimKeeper::find_lost_claim(const ClaimSet& set) {
           "`trainline disown {0}`",
           claim->server, *device);
     }
+  }
+  if (const auto device = LostClaims::kept_for_former_servers(entries, set.devices)) {
+    return fmt::format(
+        "the control nodes lost their records while {} was not configured, so a server that had it "
+        "earlier may still drive it. If certainly no server drives a device that was out of the "
+        "configuration then, run `trainline disown {}`",
+        *device, LostClaims::kFormerServers);
   }
   return "";
 }
