@@ -4,6 +4,8 @@
 #include <pybind11/stl/filesystem.h>
 #include <nlohmann/json.hpp>
 
+#include <mutex>
+#include <shared_mutex>
 #include <thread>
 
 #include "device_protocol/directory.h"
@@ -11,6 +13,7 @@
 #include "device_server/server.h"
 #include "net/roster_follower.h"
 #include "python/bindings.h"
+#include "python/gil.h"
 #include "python/values.h"
 #include "security/credentials.h"
 
@@ -71,8 +74,11 @@ class Link : public std::enable_shared_from_this<Link> {
   }
 
   void cut() {
-    const py::gil_scoped_acquire acquire;
-    context_ = nullptr;
+    {
+      const py::gil_scoped_acquire acquire;
+      context_ = nullptr;
+    }
+    const std::lock_guard await_publishers(publishing_);
   }
 
   [[nodiscard]] Context& context() const {
@@ -102,9 +108,13 @@ class Link : public std::enable_shared_from_this<Link> {
     call(context);
   }
 
+  // Likewise, but from any thread, so the driver may be closed meanwhile.
   void publish_setting(std::string_view name, Value value) const {
-    const auto publish = [&](Context& it) { it.publish(name, std::move(value)); };
-    turn_ == std::this_thread::get_id() ? with_the_disk(publish) : publish(context());
+    Context& context = this->context();
+    std::shared_lock uncut(publishing_);
+    const WithoutGil release;
+    const auto until_it_has_ended = std::move(uncut);  // Before it waits for the GIL.
+    context.publish(name, std::move(value));
   }
 
   // While a call takes long the server publishes UNKNOWN, which is not for that call to see.
@@ -121,6 +131,7 @@ class Link : public std::enable_shared_from_this<Link> {
 
  private:
   Context* context_;
+  mutable std::shared_mutex publishing_;  // Shared while `context_` is used without the GIL.
   std::thread::id turn_;
   std::exception_ptr lapse_;  // On its way through Python, which would lose its type.
 };

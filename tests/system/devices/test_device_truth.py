@@ -1,6 +1,7 @@
 """A reply says what the driver did, whatever holds up the server."""
 
 import math
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -187,3 +188,38 @@ print([b for a, b in zip(seen, seen[1:]) if a.kind == b.kind == "change" and b.v
 """
     with device_halls.python(script, hall.cli.config) as program:
         assert program.stdout.read() == "[]\n"
+
+
+def test_other_drivers_go_on_while_a_drivers_thread_publishes_a_setting(rig):
+    publishing = threading.Event()
+
+    class Supply(trainline.Driver):
+        volts = trainline.Setting(0)
+
+        def __init__(self):
+            self.closed = threading.Event()
+            threading.Thread(target=self.follow).start()
+
+        def follow(self):
+            with suppress(RuntimeError):  # It is closed in the middle of this.
+                while not self.closed.wait(0.001):
+                    publishing.set()
+                    self.volts += 1
+                    publishing.clear()
+
+        def close(self):
+            self.closed.set()
+
+    class Witness(trainline.Driver):
+        has_run_meanwhile = trainline.Property(False)
+        poll_s = 0.001
+
+        def poll(self):
+            self.has_run_meanwhile |= publishing.is_set()
+
+    hall, devices = device_halls.start(rig, table("S", "Supply") + table("W", "Witness"), modules=1)
+    devices.timeout = 60
+    rig.stack.callback(sys.setswitchinterval, sys.getswitchinterval())
+    sys.setswitchinterval(1000)  # A thread keeps the interpreter until it gives it up.
+    with trainline.Server(hall.cli.config, "lab", Supply, Witness):
+        await_value(devices["W"], "has_run_meanwhile", True)
