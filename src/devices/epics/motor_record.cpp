@@ -46,8 +46,8 @@ class MotorRecord final : public PvDriver {
         beyond_limit_(add(record + ".LVIO", Type::number)),
         high_switch_(add(record + ".HLS", Type::number)),
         low_switch_(add(record + ".LLS", Type::number)),
-        deadband_(add(record + ".RDBD", Type::number)) {
-    add(record + ".RCNT", Type::number);  // So that a retry causes a refresh.
+        deadband_(add(record + ".RDBD", Type::number)),
+        retries_(add(record + ".RCNT", Type::number)) {
     connect();
   }
 
@@ -61,17 +61,20 @@ class MotorRecord final : public PvDriver {
 
   Progress call(std::string_view /*stop*/, std::span<const Value> /*arguments*/) override {
     stop_.await_connection(done_.reached_at() + kPatience);
+    const bool ends_a_move =
+        done_.latest().value == Value{0.0} || (goal_ && (goal_->position || goal_->ends_a_move));
     supersede("a stop", [&] {
       put(stop_, 1.0);
       require_processed();
     });
     device().interrupt("it was stopped");
-    return begin({});
+    return begin({.ends_a_move = ends_a_move});
   }
 
  private:
   struct Goal {
     std::optional<double> position;  // None for a stop.
+    bool ends_a_move = false;        // It is a stop, and the motor was not at rest.
     int withdrawals = 0;
   };
 
@@ -220,12 +223,16 @@ class MotorRecord final : public PvDriver {
 
   // A target that was given under Stop or Pause outlasts a stop, and Go would start its move.
   // So does one for which the record was just about to set off, and the controller's next report
-  // would start that. Returns whether there was one.
+  // would start that. So does that of a retry, such as a move that turned it round, and Pause and
+  // Go would resume that. Returns whether there was one.
   bool withdraw_target() {
     const Instant deadline = std::chrono::steady_clock::now() + kPatience;
     await_dial_targets();
     const double goal = number_of<Unconfirmed>(dial_target_);
-    const bool may_move = number_of<Unconfirmed>(mode_) < kFirstEnabledMode ||
+    // Only once, since a noisy readback may never stay within the deadband.
+    const bool ends_a_retry =
+        goal_->ends_a_move && goal_->withdrawals == 0 && number_of<Unconfirmed>(retries_) != 0;
+    const bool may_move = ends_a_retry || number_of<Unconfirmed>(mode_) < kFirstEnabledMode ||
                           number_of<Unconfirmed>(last_dial_target_) != goal;
     if (!may_move || number_of<Unconfirmed>(calibrating_) != 0) return false;
     Pv dial_position(device(), record_of(done_.name()) + ".DRBV", Type::number, {});
@@ -269,6 +276,7 @@ class MotorRecord final : public PvDriver {
   Pv& high_switch_;
   Pv& low_switch_;
   Pv& deadband_;
+  Pv& retries_;               // A retry must cause a refresh.
   std::optional<Goal> goal_;  // Of the command that is underway.
   std::uint64_t goals_ = 0;
 };

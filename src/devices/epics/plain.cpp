@@ -26,7 +26,8 @@ class Plain final : public PvDriver {
       const bool is_writable = it.property.access != Access::read_only;
       Pv& pv = add(it.pv, it.property.type, it.property.name, /*tells_each_value=*/is_writable);
       if (!is_writable) continue;
-      Record& record = records_.emplace_back(device, pv, it.property.limits != Range{});
+      Record& record = records_.emplace_back(device, pv, it.property.limits != Range{},
+                                             it.property.access == Access::target);
       links_.emplace(it.property.name, Link{it, pv, record});
     }
     connect();

@@ -66,8 +66,12 @@ std::string_view type_of_field(const std::string& kind, const std::string& field
 
 }  // namespace
 
-Record::Record(Context& device, Pv& pv, bool has_limits)
-    : device_(device), pv_(pv), has_limits_(has_limits), name_(record_of(pv.name())) {
+Record::Record(Context& device, Pv& pv, bool has_limits, bool is_target)
+    : device_(device),
+      pv_(pv),
+      has_limits_(has_limits),
+      is_target_(is_target),
+      name_(record_of(pv.name())) {
   open(name_ + ".RTYP", Type::text);
   open(name_ + ".SCAN", Type::number);
 }
@@ -107,13 +111,22 @@ std::string Record::kind() {
   return type_of(value) == Type::text ? std::get<std::string>(value) : "";
 }
 
+// Device support masks the raw value, but the soft kinds that are not raw output VAL as it is.
+bool Record::fits_its_bits(double number) {
+  const double bits = std::get<double>(require<Refusal>(name_ + ".NOBT", Type::number));
+  if (bits <= 0 || bits >= 32 || (number >= 0 && number < std::exp2(bits))) return true;
+  const auto support = std::get<std::string>(require<Refusal>(name_ + ".DTYP", Type::text));
+  return support == "Soft Channel" || support == "Async Soft Channel";
+}
+
 bool Record::has_state(const std::string& kind, double index,
                        const std::vector<std::string>& labels) {
   if (kind == "bo") return index == 0 || index == 1;
+  if (kind == "mbboDirect") return fits_its_bits(index);
   if (kind != "mbbo") return true;
   if (index < 0 || index > UINT16_MAX) return false;
-  // One that defines no states outputs any number as it is.
-  if (require<Refusal>(name_ + ".SDEF", Type::number) == Value{0.0}) return true;
+  // One that defines no states outputs the number itself.
+  if (require<Refusal>(name_ + ".SDEF", Type::number) == Value{0.0}) return fits_its_bits(index);
   if (index >= kStates.size()) return false;
   const auto has_label = [this](std::size_t state) {
     return require<Refusal>(name_ + '.' + kStates.at(state) + "ST", Type::text) !=
@@ -205,17 +218,26 @@ double Record::number_after_write(const std::string& name) {
   return std::get<double>(require<Unconfirmed>(name, Type::number));
 }
 
-bool Record::has_output(double tolerance) {
+// Any other field is a parameter, which is in force once the record holds it.
+bool Record::leads_to_output() {
   const std::string field = field_of(pv_.name());
-  const bool is_bit = fnmatch("B?(1)[0-9A-F]", field.c_str(), FNM_EXTMATCH) == 0;
-  if (field != "VAL" && !(is_bit && kind<Unconfirmed>() == "mbboDirect")) return true;
+  const auto is = [&](const char* pattern, std::string_view record) {
+    return fnmatch(pattern, field.c_str(), FNM_EXTMATCH) == 0 && kind<Unconfirmed>() == record;
+  };
+  return field == "VAL" || is("B?(1)[0-9A-F]", "mbboDirect") ||
+         (is_target_ && is("[A-U]", "calcout"));
+}
+
+bool Record::has_output(double tolerance) {
+  if (!leads_to_output()) return true;
   const bool passive =
       as_number(optional_field<Unconfirmed>("SCAN", Type::number)).value_or(0) == 0;
   if (!passive) confirm_enabled();
   const std::string record = kind<Unconfirmed>();
-  if (std::ranges::count(kLoopRecords, record) == 0 && record != "aao") return true;
+  const bool computes = record == "calcout" && field_of(pv_.name()) != "VAL";
+  if (std::ranges::count(kLoopRecords, record) == 0 && record != "aao" && !computes) return true;
   if (!passive && !was_scanned_anew()) return false;
-  if (record != "dfanout" && number_after_write(name_ + ".SIMM") != 0) {
+  if (record != "dfanout" && !computes && number_after_write(name_ + ".SIMM") != 0) {
     throw Unconfirmed(pv_.name() + " was sent the value, but is in simulation mode");
   }
   if (const char* option = withholding_option(record)) {
@@ -236,7 +258,7 @@ const char* Record::withholding_option(const std::string& kind) {
     return selects && number_after_write(name_ + ".SELN") == 0 ? "SELN" : nullptr;
   }
   // Older releases of EPICS base lack the field.
-  if (kind != "longout" ||
+  if ((kind != "longout" && kind != "calcout") ||
       type_of(optional_field<Unconfirmed>("OOPT", Type::number)) == Type::unknown) {
     return nullptr;
   }

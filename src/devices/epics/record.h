@@ -14,7 +14,8 @@ namespace trainline::devices::epics {
 class Record {
  public:
   // `has_limits`: the configuration says which numbers the field takes.
-  Record(Context& device, Pv& pv, bool has_limits);
+  // `is_target`: a write is to move something.
+  Record(Context& device, Pv& pv, bool has_limits, bool is_target);
 
   // Throws Refusal if the field would wrap or cut a number. Channel Access shows unsigned and
   // 64-bit integers as wider types, and both kinds of byte as one. Likewise if the record has no
@@ -34,6 +35,8 @@ class Record {
   void check_is_whole();
   void check_fits_any_type(const std::vector<double>& numbers, ca::Form form);
   bool has_state(const std::string& kind, double index, const std::vector<std::string>& labels);
+  bool fits_its_bits(double number);
+  bool leads_to_output();
   void confirm_enabled();
   const char* withholding_option(const std::string& kind);  // Null if there is none.
   bool was_scanned_anew();
@@ -46,6 +49,7 @@ class Record {
   Context& device_;
   Pv& pv_;
   bool has_limits_;
+  bool is_target_;
   std::string name_;
   std::map<std::string, Pv> others_;
   std::optional<std::uint64_t> stamp_;  // As last seen since the write.

@@ -113,6 +113,58 @@ def test_a_value_that_the_records_option_lets_out_finishes(rig, monkeypatch, kin
     assert ioc.get("HARDWARE") == "5"
 
 
+def test_a_target_that_a_calcout_holds_back_is_unknown(rig, monkeypatch):
+    ioc, devices = start_output(
+        rig, monkeypatch, "target", "calcout", "V.A", CALC="A", OOPT="When Zero"
+    )
+    with pytest.raises(trainline.Unknown, match="OOPT"):
+        devices["D"].set("volts", 500).wait()
+    assert ioc.get("HARDWARE") == "0"
+    ioc.put("V.OOPT", "Every Time")
+    devices["D"].set("volts", 5).wait()
+    assert ioc.get("HARDWARE") == "5"
+
+
+def test_a_target_in_a_scanned_calcout_is_underway_until_its_scan(rig, monkeypatch):
+    ioc, devices = start_output(
+        rig, monkeypatch, "target", "calcout", "V.A", CALC="A", SCAN="Event", EVNT="go"
+    )
+    write = devices["D"].set("volts", 5)
+    with pytest.raises(TimeoutError):
+        write.wait(0.5)
+    wait_for("its end", lambda: ioc.put("TRIGGER.PROC", 1) or devices["D"].state == "ON")
+    write.wait()
+    assert ioc.get("HARDWARE") == "5"
+
+    ioc.put("V.DISA", 1)
+    with pytest.raises(trainline.Unknown, match="disabled"):
+        devices["D"].set("volts", 6).wait()
+
+
+def test_a_setting_in_a_calcout_needs_no_output(rig, monkeypatch):
+    ioc, devices = start_output(
+        rig, monkeypatch, "setting", "calcout", "V.B", CALC="A<B", OOPT="When Zero"
+    )
+    devices["D"].set("volts", 5).wait()
+    assert ioc.get("V.B") == "5"
+
+
+@pytest.mark.parametrize("kind", ["mbbo", "mbboDirect"])
+def test_a_number_that_would_lose_bits_is_not_sent(rig, monkeypatch, kind):
+    ioc, devices = start_output(rig, monkeypatch, "setting", kind, DTYP="Raw Soft Channel", NOBT=3)
+    devices["D"].set("volts", 7).wait()
+    with pytest.raises(trainline.Failed):
+        devices["D"].set("volts", 12).wait()
+    assert ioc.get("HARDWARE") == "7"
+
+
+@pytest.mark.parametrize("kind", ["mbbo", "mbboDirect"])
+def test_a_soft_record_outputs_more_bits_than_it_names(rig, monkeypatch, kind):
+    ioc, devices = start_output(rig, monkeypatch, "setting", kind, NOBT=3)
+    devices["D"].set("volts", 12).wait()
+    assert ioc.get("HARDWARE") == "12"
+
+
 def test_a_bit_has_finished_only_once_its_word_is_output(rig, monkeypatch):
     ioc, devices = start_output(
         rig, monkeypatch, "setting", "mbboDirect", "V.B2", SCAN="Event", EVNT="go"

@@ -31,6 +31,22 @@ def test_a_stop_withdraws_a_target_for_which_the_record_was_about_to_set_off(rig
     assert ioc.get("M.DVAL") == ioc.get("M.RBV")
 
 
+def test_a_stop_withdraws_the_target_of_a_retry(rig, monkeypatch):
+    """The record makes a move that turns it round as a retry. Pause and Go would resume that."""
+    ioc, motor = start_motor(rig, monkeypatch, VELO=0.05, DLY=0.1)
+    motor.set("targetPosition", 7, timeout=60)
+    wait_for("motion", lambda: float(ioc.get("M.RBV")) > 0.01)
+    motor.set("targetPosition", -7, timeout=60)
+    wait_for("the way back", lambda: float(ioc.get("M.RBV")) < 0)
+    assert ioc.get("M.RCNT") == "1"
+    motor.call("stop", timeout=60).wait()
+    here = ioc.get("M.RBV")
+    ioc.put("M.SPMG", "Pause")
+    wait_for("the record to rest", lambda: ioc.get("M.DMOV") == "1")
+    ioc.put("M.SPMG", "Go")
+    assert [ioc.get(f"M.{it}") for it in ("VAL", "DVAL", "RBV")] == [here] * 3
+
+
 def turn_round(rig, monkeypatch):
     """The move is underway, and the record has not set off for its target."""
     ioc, motor = start_motor(rig, monkeypatch, VELO=0.05, DLY=1000, POLL=1000)

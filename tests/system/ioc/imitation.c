@@ -97,6 +97,9 @@ static long process(dbCommon* record) {
       motor->late = motor->poll;
       SHOW(movn, 0)
       SHOW(dmov, 1)
+    } else if (motor->wait <= 0 && motor->rcnt) {
+      SHOW(movn, 0)
+      SHOW(dmov, 1)  // The real one keeps the target of a retry.
     } else if (motor->wait <= 0 && motor->late <= 0) {
       halt(motor);  // The real one forgets a stop while it turns round.
     }
