@@ -542,6 +542,7 @@ void HostedDevice::after(Duration delay, std::function<void()> job) {
                                     begin_call();
                                     if (generation == generation_) job();
                                   } catch (...) {
+                                    const CallWatch::Call closing(calls_, /*is_job=*/false);
                                     break_down(current_exception_text());
                                   }
                                 });
@@ -564,7 +565,7 @@ void HostedDevice::remember(std::string_view property) {
     kept_.change(
         index, [&](Setting& it) { it.on_settled(value); }, /*even_if_unchanged=*/true);
   } else {
-    kept_.keep({{std::string(property), value}});
+    kept_.remember(index, value);
   }
   writer_.await();
 }

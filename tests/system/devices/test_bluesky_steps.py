@@ -123,6 +123,35 @@ def test_a_step_that_nothing_waited_for_does_not_read_as_the_one_before(rig):
     detector.unstage()
 
 
+class StillOpen(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=StillOpen, strict=True)
+def test_a_plan_can_be_paused_while_it_reads_a_step_that_nothing_waited_for(rig):
+    from trainline.bluesky import Live
+
+    def plan():
+        yield from stubs.checkpoint()
+        yield from stubs.trigger(live)
+        yield from stubs.read(live)
+        yield from stubs.sleep(60)
+
+    def on_message(message):
+        if message.command == "read":
+            # By the RunEngine's own loop, so that it comes neither before nor after the read.
+            engine.loop.call_soon(engine.loop.create_task, engine._request_pause_coro())
+
+    live, engine = Live(start(rig, dark=True)["D"], trains=30), RunEngine()
+    engine.msg_hook = on_message
+    with pytest.raises(RunEngineInterrupted):
+        engine(plan())
+    has_waited = live._triggered.done
+    engine.abort()
+    if has_waited:
+        raise StillOpen
+
+
 def test_each_sample_of_one_staging_gets_a_run_of_its_own(rig):
     from trainline.bluesky import Detector
 

@@ -49,6 +49,37 @@ def trip(supply):
     await_value(supply, "state", "ERROR")
 
 
+def test_a_reset_revives_no_reading_that_was_not_remembered(rig):
+    class Gauge(trainline.Driver):
+        pressure = trainline.Property(float, alarm=(0, 1))
+        samples = trainline.Property(0)
+        hours = trainline.Property(0)
+
+        @trainline.command
+        def measure(self):
+            self.pressure, self.samples, self.hours = 5, 1, 7
+            self.remember("hours")
+
+        @trainline.command
+        def fail(self):
+            raise OSError("the cable is out")
+
+    def assert_begins_afresh():
+        with pytest.raises(trainline.Unknown, match="the cable is out"):
+            gauge.fail()
+        gauge.reset().wait()
+        assert (gauge.pressure, gauge.samples, gauge.hours, gauge.alarm) == (None, 0, 7, "none")
+
+    hall, devices = device_halls.start(rig, table("G", "Gauge"), modules=1)
+    devices.timeout = 60
+    gauge = devices["G"]
+    with trainline.Server(hall.cli.config, "lab", Gauge):
+        gauge.measure().wait()
+        assert_begins_afresh()
+    with trainline.Server(hall.cli.config, "lab", Gauge):
+        assert_begins_afresh()
+
+
 def test_a_reset_gives_a_tripped_supply_the_value_that_was_set(lab):
     server, devices = lab
     supply = devices["S"]

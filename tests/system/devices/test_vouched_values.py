@@ -6,17 +6,20 @@ import threading
 import time
 
 import device_halls
+import numpy as np
 import pytest
 from device_halls import await_value, trainline
 from udp_scenes import Scenes, level
 
-from devices.test_device_recording import await_trains, open_run, values_by_history
+from devices.test_device_recording import await_trains
 from devices.test_python_devices import table
 from devices.test_recorded_truth import await_known, end, known_values
+from trainline_check.rig import faults
 from trainline_check.rig.waiting import wait_for
 
 
-def test_a_real_detectors_trains_have_the_last_change_before_their_triggers(rig, tmp_path):
+@pytest.mark.parametrize("faulty", [False, True])
+def test_a_real_detectors_trains_have_the_last_change_before_their_triggers(rig, tmp_path, faulty):
     class Counter(trainline.Driver):
         count = trainline.Property(0)
         poll_s = 0.001
@@ -24,15 +27,30 @@ def test_a_real_detectors_trains_have_the_last_change_before_their_triggers(rig,
         def poll(self):
             self.count += 1
 
-    detector = Scenes(rig, level(3000), toml=table("C", "Counter", "record = true"), rate_hz=2)
-    devices = trainline.connect(detector.hall.cli.config, timeout=60)
-    with trainline.Server(detector.hall.cli.config, "lab", Counter):
-        run = devices.start_run(16).wait()
-        data, ledger = open_run(run, tmp_path / "fetched"), run.ledger()
-        true = values_by_history(devices["C"], "count", ledger)
-    # A trigger's time is an estimate, which may be corrected after its values were taken.
-    stored = known_values(data, "C", "count")
-    assert len(stored & set(true)) > len(stored) / 2
+    detector = Scenes(rig, level(3000), toml=table("C", "Counter", "record = true"), modules=2)
+    hall = detector.hall
+    devices = trainline.connect(hall.cli.config, timeout=60)
+    with trainline.Server(hall.cli.config, "lab", Counter):
+        run = devices.start_run()
+        await_known(run, devices, "C", "count")
+        if faulty:
+            faults.pause(hall, 1, *hall.spec.nodes("frontend"))
+            faults.pause(hall, 1, *hall.spec.nodes("builder"))
+            for role in "frontend", "control":
+                faults.kill(hall, *hall.spec.nodes(role))
+                hall.revive(*hall.spec.nodes(role))
+            await_known(run, devices, "C", "count", after=devices.train_id())
+        data = end(run, devices, tmp_path / "fetched")
+        changes = [it for it in devices["C"].history("count") if it.value is not None]
+    stored, known = (data["C", key].ndarray() for key in ("count", "count.known"))
+    triggers = data.train_timestamps().astype("int64") / 1e9
+    # Python's times are rounded. Measured ones can fall, and values never go back with them.
+    times = [it.time for it in changes]
+    least = np.searchsorted(times, triggers - 1e-6) - 1
+    most = np.searchsorted(times, np.maximum.accumulate(triggers) + 1e-6) - 1
+    assert known.any()
+    for train in np.flatnonzero(known):
+        assert changes[least[train]].value <= stored[train] <= changes[most[train]].value
 
 
 def test_a_driver_that_hangs_just_after_a_slow_step_is_unknown(rig):
@@ -118,6 +136,47 @@ def test_no_train_has_a_value_from_before_a_call_that_hangs(rig, tmp_path, hangs
     # On a crowded machine, an earlier poll may have been slow.
     late = next(row.train_id for row in run.ledger() if row.triggered_at > hung[0] + 1)
     assert not known_values(data, "G", "pressure", late)
+
+
+@pytest.mark.parametrize("blocks_in", ["command", "command that publishes", "close"])
+def test_no_train_has_a_value_from_before_a_call_that_took_long(rig, tmp_path, blocks_in):
+    calls = []
+
+    def block():
+        began = time.time()
+        time.sleep(2)  # Its state is UNKNOWN only after 3 s.
+        calls.append((began, time.time()))
+
+    class Gauge(trainline.Driver):
+        pressure = trainline.Property(2.0)
+
+        @trainline.command
+        def ask(self):
+            if blocks_in == "close":
+                return self.after(0, lambda: 1 / 0)
+            block()
+            if blocks_in == "command that publishes":
+                self.pressure = 3
+
+        def close(self):
+            if blocks_in == "close" and not calls:
+                block()
+
+    hall, devices = device_halls.start(rig, table("G", "Gauge", "record = true"), modules=1)
+    devices.timeout = 60
+    with trainline.Server(hall.cli.config, "lab", Gauge):
+        run = devices.start_run()
+        await_known(run, devices, "G", "pressure")
+        devices["G"].ask()
+        if blocks_in == "close":
+            await_value(devices["G"], "state", "ERROR")
+            devices["G"].reset().wait()
+        await_known(run, devices, "G", "pressure", after=devices.train_id())
+        data = end(run, devices, tmp_path)
+    ((began, ended),) = calls
+    rows = zip(run.ledger(), data["G", "pressure.known"].ndarray(), strict=True)
+    during = [known for row, known in rows if began + 0.5 < row.triggered_at < ended]
+    assert during and not any(during)
 
 
 def test_the_history_has_no_value_for_the_time_of_a_call_that_hangs(rig):

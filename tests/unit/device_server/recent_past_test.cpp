@@ -33,6 +33,8 @@ class RecordedProperty : public testing::Test {
     return text;
   }
 
+  Publisher& publisher() { return publisher_; }
+
  private:
   std::vector<Property> properties_{{.name = "x", .type = Type::text}};
   Publisher publisher_{Incarnation{1}, {}};
@@ -65,6 +67,28 @@ TEST_F(RecordedProperty, IsUnknownDuringAShortSilenceThatAChangeEnds) {
   run(2s, 3250ms);
   publish(3250ms, "b");
   EXPECT_EQ(past(), "a@1 ?@3 b@3 ");
+}
+
+TEST_F(RecordedProperty, StaysUnknownForALongCallThatHasReturned) {
+  publisher().doubt_after(0, WallTime(2s));
+  run(2s, 2400ms);
+  publisher().lift_doubt(0, WallTime(2400ms));
+  EXPECT_EQ(past(), "a@1 ");
+  run(2400ms, 3s);
+  publisher().doubt_after(0, WallTime(3s));
+  run(3s, 5s);
+  publisher().lift_doubt(0, WallTime(5s));
+  EXPECT_EQ(past(), "a@1 ?@3 a@5 ");
+}
+
+TEST_F(RecordedProperty, HasNoMarkOfASilenceBeforeTheEndOfTheLast) {
+  last_hear_its_source(2s);
+  run(2s, 3s);
+  last_hear_its_source(2950ms);
+  run(3s, 4s);
+  const std::vector<Change> marks = publisher().take_doubt_marks();
+  ASSERT_EQ(marks.size(), 3U);
+  EXPECT_LT(marks[1].reading.time, marks[2].reading.time);
 }
 
 TEST_F(RecordedProperty, HasNoPastOnceTheClockHasGoneBack) {

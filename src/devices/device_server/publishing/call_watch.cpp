@@ -23,7 +23,9 @@ CallWatch::Call::Call(CallWatch& watch, bool is_job) : watch_(watch), is_job_(is
 CallWatch::Call::~Call() {
   if (began_ == Instant{}) return;
   watch_.in_call_ = false;
-  watch_.publisher_.with([&](Publisher& publisher) { publisher.lift_doubt(watch_.slot_); });
+  watch_.publisher_.with([&](Publisher& publisher) {
+    publisher.lift_doubt(watch_.slot_, std::chrono::system_clock::now());
+  });
   if (!is_job_) return;
   const Instant now = std::chrono::steady_clock::now();
   if (now - watch_.period_began_ > kPeriod) {

@@ -12,9 +12,15 @@ constexpr Duration kLongestHiddenStep = 100ms;
 // For this long a silent source holds back the time that is vouched for. With a heartbeat on top,
 // that must be less than a run waits for its values.
 constexpr Duration kDoubtAfter = 350ms;
+constexpr Duration kLongestPardonedDoubt = 500ms;
 
 std::size_t footprint(const Change& change) {
   return sizeof change + payload_bytes(change.reading.value);
+}
+
+const Change& newer_of(const Change& change, const std::map<std::uint32_t, Change>& marks) {
+  const auto mark = marks.find(change.slot);
+  return mark != marks.end() && mark->second.number > change.number ? mark->second : change;
 }
 
 }  // namespace
@@ -45,9 +51,23 @@ void Publisher::rely_on(std::uint32_t slot, const std::shared_ptr<const LastHear
   if (source) slots_by_source_[source_by_slot_[slot] = source].insert(slot);
 }
 
-void Publisher::put_off_doubt(std::uint32_t slot, WallTime until) {
+void Publisher::put_off_doubt(std::uint32_t slot, WallTime wall) {
   const auto found = vouched_until_.find(slot);
-  if (found != vouched_until_.end()) found->second = std::max(found->second, until);
+  if (found == vouched_until_.end()) return;
+  const WallTime since = std::exchange(found->second, std::max(found->second, wall));
+  if (wall - since <= kLongestPardonedDoubt) return;
+  follow_clock(wall);
+  time_ = std::max(time_ + 1ns, wall);
+  const Change& renewal = last_renewals_[slot] = {
+      ++head_, slot, /*late=*/true, {time_, latest_[slot].reading.value}, /*is_doubt_mark=*/true};
+  log_.push_back(renewal);
+  log_bytes_ += footprint(renewal);
+  if (past_.keeps(slot)) past_.add(renewal, since);
+}
+
+void Publisher::lift_doubt(std::uint32_t slot, WallTime wall) {
+  put_off_doubt(slot, wall);
+  vouched_until_.erase(slot);
 }
 
 void Publisher::on_driver_failed(std::uint32_t state_slot, WallTime wall) {
@@ -69,7 +89,8 @@ void Publisher::follow_clock(WallTime wall) {
   marks_are_due_ = true;
   std::erase_if(marked_, [&](const auto& entry) { return entry.second > wall; });
   for (const Change& change : latest_) {
-    if (latest_or_mark(change.slot).reading.time > wall) {
+    if (latest_or_mark(change.slot).reading.time > wall ||
+        latest_or_renewal(change.slot).reading.time > wall) {
       append(change.slot, change.reading.value, wall);
     }
   }
@@ -149,7 +170,7 @@ void Publisher::select(Stream& stream) {
     std::uint32_t slot = devices_[device].first_slot;
     for (const Property& property : *devices_[device].properties) {
       stream.selected[slot] = wanted.empty() || std::ranges::count(wanted, property.name) != 0;
-      if (stream.selected[slot] && stream.wants_doubts) past_.keep(latest_[slot]);
+      if (stream.selected[slot] && stream.wants_doubts) past_.keep(latest_or_renewal(slot));
       ++slot;
     }
   }
@@ -205,7 +226,8 @@ void Publisher::add_changes(Stream& stream, Batch& batch) const {
   auto change = log_.end() - static_cast<std::ptrdiff_t>(head_ - stream.scanned);
   for (; change != log_.end() && bytes < limits_.batch_bytes; ++change, ++stream.scanned) {
     if (change->slot >= first_unknown_slot || !stream.selected[change->slot]) continue;
-    if (change->is_doubt_mark && !stream.selection.with_doubt_marks) continue;
+    const bool wants_mark = change->late ? stream.wants_doubts : stream.selection.with_doubt_marks;
+    if (change->is_doubt_mark && !wants_mark) continue;
     batch.changes.push_back(*change);
     bytes += weight(*change);
   }
@@ -214,13 +236,18 @@ void Publisher::add_changes(Stream& stream, Batch& batch) const {
 }
 
 const Change& Publisher::latest_or_mark(std::uint32_t slot) const {
-  const auto mark = last_marks_.find(slot);
-  const bool is_marked = mark != last_marks_.end() && mark->second.number > latest_[slot].number;
-  return is_marked ? mark->second : latest_[slot];
+  return newer_of(latest_[slot], last_marks_);
 }
 
-Change Publisher::current(std::uint32_t slot, const Selection& selection) const {
-  Change change = selection.with_doubt_marks ? latest_or_mark(slot) : latest_[slot];
+const Change& Publisher::latest_or_renewal(std::uint32_t slot) const {
+  return newer_of(latest_[slot], last_renewals_);
+}
+
+Change Publisher::current(std::uint32_t slot, const Stream& stream) const {
+  const Selection& selection = stream.selection;
+  Change change = selection.with_doubt_marks ? latest_or_mark(slot)
+                  : stream.wants_doubts      ? latest_or_renewal(slot)
+                                             : latest_[slot];
   if (!selection.only_reached) return change;
   const auto goal = open_goals_.find(slot);
   const auto mark = unreached_.find(slot);
@@ -240,8 +267,7 @@ void Publisher::introduce(Stream& stream, Batch& batch) const {
     bytes += device.name.size();
     for (std::uint32_t slot = device.first_slot; const Property& property : *device.properties) {
       if (stream.selected[slot]) {
-        snapshot.properties.push_back(
-            {property.name, current(slot, stream.selection), property.unit});
+        snapshot.properties.push_back({property.name, current(slot, stream), property.unit});
         bytes += weight(latest_[slot]);
       }
       ++slot;
@@ -327,7 +353,7 @@ void Publisher::mark_doubts() {
   for (auto& [slot, reading] : doubted) {
     const Reading& last = latest_[slot].reading;
     if (last.value == reading.value || marked_.contains(slot)) continue;
-    reading.time = std::max(reading.time, last.time) + 1ns;
+    reading.time = std::max(reading.time, latest_or_mark(slot).reading.time) + 1ns;
     if (reading.time > time_) {
       marks_are_due_ = true;  // The next flush tries again.
       continue;

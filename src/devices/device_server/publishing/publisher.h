@@ -56,8 +56,10 @@ class Publisher {
   void rely_on(std::uint32_t slot, const std::shared_ptr<const LastHeard>& source);
   // The slot's value is vouched for only up to `until`, for as long as this holds.
   void doubt_after(std::uint32_t slot, WallTime until) { vouched_until_[slot] = until; }
-  void put_off_doubt(std::uint32_t slot, WallTime until);  // If there is one.
-  void lift_doubt(std::uint32_t slot) { vouched_until_.erase(slot); }
+  // To now, if there is one. For runs, a time of over half a second that it has covered stays in
+  // doubt.
+  void put_off_doubt(std::uint32_t slot, WallTime wall);
+  void lift_doubt(std::uint32_t slot, WallTime wall);  // Likewise.
   // Between these two, the history has no value for the readings of the device with that state.
   void on_driver_failed(std::uint32_t state_slot, WallTime wall);
   void on_driver_started(std::uint32_t state_slot);
@@ -129,7 +131,8 @@ class Publisher {
   // Nothing if the slot's value is not in doubt.
   [[nodiscard]] std::optional<WallTime> doubted_since(std::uint32_t slot) const;
   [[nodiscard]] const Change& latest_or_mark(std::uint32_t slot) const;
-  [[nodiscard]] Change current(std::uint32_t slot, const Selection& selection) const;
+  [[nodiscard]] const Change& latest_or_renewal(std::uint32_t slot) const;
+  [[nodiscard]] Change current(std::uint32_t slot, const Stream& stream) const;
   void select(Stream& stream);
   void add_changes(Stream& stream, Batch& batch) const;
   void introduce(Stream& stream, Batch& batch) const;
@@ -154,6 +157,8 @@ class Publisher {
   std::map<std::uint32_t, WallTime> marked_;  // By slot, since when the history has it in doubt.
   std::vector<Change> doubt_marks_;
   std::map<std::uint32_t, Change> last_marks_;
+  // A mark that is late gives a value anew after a long doubt, only to streams that want doubts.
+  std::map<std::uint32_t, Change> last_renewals_;
   std::map<std::uint32_t, WallTime> failed_at_;  // By the slot of the state.
   bool marks_are_due_ = false;
   std::map<std::uint32_t, WallTime> vouched_until_;

@@ -64,6 +64,7 @@ bool KeptValues::has_setting(std::uint32_t property) const {
 std::vector<Value> KeptValues::load(const std::string& device, const Values& stored) {
   const std::lock_guard lock(mutex_);
   settings_.clear();
+  remembered_.clear();
   maybe_outdated_ = stored_or_default<bool>(stored, kMaybeOutdated);
   has_tenure_ = stored.contains(Tenure::kName);
   has_values_ = stored.size() > stored.count(kMaybeOutdated);
@@ -83,6 +84,7 @@ std::vector<Value> KeptValues::load(const std::string& device, const Values& sto
     }
     values.push_back(value.value_or(property.initial));
     if (!has_setting(index)) {
+      if (is_stored) remembered_.insert(index);
       if (is_stored && doubts_readings) add_name(doubtful_readings_, property.name);
       continue;
     }
@@ -125,6 +127,12 @@ void KeptValues::add_unwritten(const std::string& name, Value value) {
 void KeptValues::keep(const Values& values) {
   const std::lock_guard lock(mutex_);
   for (const auto& [name, value] : values) add_unwritten(name, value);
+}
+
+void KeptValues::remember(std::uint32_t property, Value value) {
+  const std::lock_guard lock(mutex_);
+  remembered_.insert(property);
+  add_unwritten(group_.properties()[property].name, std::move(value));
 }
 
 KeptValues::Values KeptValues::take_unwritten() {
@@ -279,6 +287,13 @@ std::map<std::uint32_t, Value> KeptValues::for_new_driver() {
   for (auto& [property, entry] : settings_) {
     entry.setting.on_new_driver();
     values.emplace(property, entry.setting.record().value);
+  }
+  // What an earlier driver has read may be of any age.
+  for (std::uint32_t property = 0; property < group_.find(Common::state); ++property) {
+    const Property& declared = group_.properties()[property];
+    if (declared.access == Access::read_only && !remembered_.contains(property)) {
+      values.emplace(property, declared.initial);
+    }
   }
   return values;
 }

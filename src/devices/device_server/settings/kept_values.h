@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,7 @@ class KeptValues {
   void begin();
 
   void keep(const Values& values);
+  void remember(std::uint32_t property, Value value);  // Unless has_setting().
   [[nodiscard]] bool has_setting(std::uint32_t property) const;
   // Does nothing unless has_setting(). `event` must not call this object.
   void change(std::uint32_t property, const std::function<void(Setting&)>& event,
@@ -52,7 +54,7 @@ class KeptValues {
   [[nodiscard]] std::string objection_to_first(std::uint32_t property, const Value& value) const;
   // Ends the doubt. False if the driver is to start without the value, which only its setter gets.
   bool settle_first(std::uint32_t property, const Value& value);
-  // What a new driver starts with, by property.
+  // What a new driver starts with, by property. Targets and remembered readings stay as they are.
   std::map<std::uint32_t, Value> for_new_driver();
 
  private:
@@ -75,6 +77,7 @@ class KeptValues {
   std::atomic<std::uint64_t> changes_ = 0;
   mutable std::mutex mutex_;
   std::map<std::uint32_t, Entry> settings_;
+  std::set<std::uint32_t> remembered_;
   bool maybe_outdated_ = false;
   std::string doubtful_readings_;  // Their names, until a user has confirmed them.
   bool has_values_ = false;
