@@ -15,6 +15,7 @@ using Kind = Receipt::Kind;
 // unless a caRepeater relays the IOC's beacons. A new channel searches at once.
 constexpr Duration kFirstSearch = 1s;
 constexpr Duration kLongestSearch = 16s;
+constexpr Duration kOldestQuestion = 500ms;
 constexpr unsigned kPriorities = 10;  // The lowest of libca's 100.
 
 Receipt receipt_of(int status, Value sent) {
@@ -80,10 +81,17 @@ void Channel::note_heard(WallTime time) const {
                                          std::chrono::system_clock::now());
 }
 
+void Channel::note_answer(WallTime asked) const {
+  link_->asked = asked;
+  note_heard(asked);
+}
+
 Sample Channel::sample_of(const ca::Event& event) const {
   // What comes after a silence may have waited through it, until a fresh probe has been answered.
+  // A delay that builds up leaves no silence, and only the probes show it.
   const WallTime now = std::chrono::system_clock::now();
-  if (event.status == ca::kNormal && now - link_->last_heard.load() <= kLongestSilence) {
+  if (event.status == ca::kNormal && now - link_->last_heard.load() <= kLongestSilence &&
+      now - link_->asked <= kOldestQuestion) {
     note_heard(now);
   }
   Sample sample = decode(type_, event);
@@ -100,7 +108,7 @@ void Channel::on_connection(ca::ConnectionEvent event) {
   // An IOC that has only just been found has had no silence, and is asked for its values after
   // this.
   if (up && self.link_->last_heard.load() == WallTime{}) {
-    self.note_heard(std::chrono::system_clock::now());
+    self.note_answer(std::chrono::system_clock::now());
   }
   self.was_answered_ = up && !self.is_astray();
   self.must_reopen_ = up && (self.put_orphaned_ || self.is_astray());
@@ -246,7 +254,7 @@ void Channel::probe(std::function<void(bool)> done) {
   const WallTime asked = std::chrono::system_clock::now();
   ask(field_.form, 1,
       [this, asked, writes = writes_sent_, done = std::move(done)](const ca::Event& event) {
-        if (event.status != ca::kDisconnected) note_heard(asked);
+        if (event.status != ca::kDisconnected) note_answer(asked);
         if (event.status == ca::kNormal) writes_received_ = writes;
         done(event.status != ca::kDisconnected);
       });

@@ -66,6 +66,7 @@ class Channel {
   // which libca then makes a new one.
   struct Link {
     LastHeard last_heard;
+    WallTime asked{};  // The last question that it has answered.
     unsigned attempt = 0;
   };
 
@@ -76,6 +77,7 @@ class Channel {
   void weigh_long_form(Duration tick);
   void close();
   void note_heard(WallTime time) const;
+  void note_answer(WallTime asked) const;
   [[nodiscard]] Sample sample_of(const ca::Event& event) const;
   // Why nothing can be asked now. Empty if it can.
   [[nodiscard]] std::string obstacle() const;

@@ -201,3 +201,12 @@ def test_a_text_reaches_an_integer_as_the_number_that_was_checked(rig, monkeypat
         with suppress(trainline.Unknown):  # It reads back as another text.
             devices["D"].set("v", text, timeout=60).wait()
         assert ioc.get("V") == number
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="it has output that before")
+@pytest.mark.parametrize("option", ["On Change", "Transition To Zero"])
+def test_a_repeated_value_that_the_record_does_not_output_is_unknown(rig, monkeypatch, option):
+    ioc, devices = start_output(rig, monkeypatch, "target", "longout", OOPT=option)
+    ioc.put("HARDWARE", 7)
+    with pytest.raises(trainline.Unknown, match="OOPT"):
+        devices["D"].set("volts", 0).wait()

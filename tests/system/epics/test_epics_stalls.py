@@ -1,6 +1,7 @@
 """Changes that a stalled link has held up do not pass for new ones."""
 
 import math
+import queue
 import socket
 import threading
 import time
@@ -10,7 +11,7 @@ import device_halls
 import pytest
 from device_halls import await_value, frozen, trainline
 from devices.test_device_recording import await_trains
-from devices.test_recorded_truth import await_known, end
+from devices.test_recorded_truth import await_known, end, known_values
 from epics_ioc import Ioc, confine, record
 
 from epics.test_epics_truth import plain_table, writable
@@ -49,11 +50,30 @@ class Relay:
                     time.sleep(delay_s)
 
 
-def start_behind_relay(rig, monkeypatch, database, tables):
+class DelayLine(Relay):
+    delay_s = 0  # Each way.
+
+    def _pass_on(self, source, sink):
+        def deliver():
+            with suppress(OSError):
+                for due, received in iter(held.get, None):
+                    time.sleep(max(0, due - time.monotonic()))
+                    sink.sendall(received)
+
+        held = queue.Queue()
+        threading.Thread(target=deliver, daemon=True).start()
+        with suppress(OSError), source:
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while received := source.recv(1 << 12):
+                held.put((time.monotonic() + self.delay_s, received))
+        held.put(None)
+
+
+def start_behind_relay(rig, monkeypatch, database, tables, kind=Relay):
     confine(monkeypatch)
     ioc = Ioc(rig, database)
     ioc.start()
-    relay = Relay(rig)
+    relay = kind(rig)
     with monkeypatch.context() as patch:
         patch.setenv("EPICS_CA_ADDR_LIST", "")
         patch.setenv("EPICS_CA_NAME_SERVERS", f"127.0.0.1:{RELAY_PORT}")
@@ -162,3 +182,18 @@ def test_no_train_of_a_short_stall_has_a_value_that_had_been_replaced(rig, monke
     known, values = (data["G", key].ndarray() for key in ("level.known", "level"))
     for train, is_known, value in zip(data.train_ids, known, values, strict=True):
         assert not is_known or value == 6 or triggers[train] < replaced[value]
+
+
+def test_steady_changes_do_not_hide_a_delay_that_builds_up(rig, monkeypatch, tmp_path):
+    gauge = '[[devices]]\nname = "G"\nclass = "epics"\nrecord = true\npvs.level = "G"\n'
+    database = record("calc", "G", CALC="VAL+1", SCAN=".1 second")
+    _, line, devices = start_behind_relay(rig, monkeypatch, database, gauge, DelayLine)
+    devices.timeout = 60
+    run = devices.start_run()
+    await_known(run, devices, "G", "level")
+    for step in range(60):
+        line.delay_s = step / 100
+        time.sleep(0.05)
+    late = devices.train_id() + 15
+    await_trains(run, devices, 35)
+    assert not known_values(end(run, devices, tmp_path), "G", "level", late)
