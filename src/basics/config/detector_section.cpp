@@ -16,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr double kMaxFragmentBytes = 1e9;
+constexpr double kFastestByArrivalsHz = 175;
 
 // The last front-ends hold a fragment until its whole train has entered one builder, so larger
 // trains need a longer buffer. It grows in whole seconds, while a front-end can afford that.
@@ -101,6 +102,12 @@ void read_checks(Section& section, DetectorConfig& detector) {
   }
   if (const auto seconds = section.number("arrival_tolerance_s", 0.00001, 3600)) {
     detector.arrival_tolerance = from_seconds(*seconds);
+  } else if (detector.trust_frame_counter && detector.shape.modules > 1 &&
+             detector.beat.period < from_seconds(1 / kFastestByArrivalsHz)) {
+    section.fail("trust_frame_counter",
+                 fmt::format("above {:g} Hz, a module's missed trigger can hide in the jitter of "
+                             "its packets. Send timestamps, or set detector.arrival_tolerance_s",
+                             kFastestByArrivalsHz));
   }
 }
 

@@ -9,7 +9,7 @@ namespace trainline {
 namespace {
 
 constexpr double kWander = 0.01;  // Of `clock_tolerance`: how far a clock's rate may change.
-constexpr Duration kArrivalJitter = 5ms;
+constexpr Duration kUsualJitter = 1ms;
 
 Duration scaled(Duration time, double by) { return from_seconds(to_seconds(time) * by); }
 
@@ -217,15 +217,18 @@ class Walk {
       return false;
     }
     const Duration later = leg.own.end->arrived - leg.other.end->arrived;
-    const Duration pace = std::max(leg.own.end->pace, leg.other.end->pace);
-    const Duration nearly_a_trigger = pace * 7 / 8;
-    // At such a rate, arrivals usually differ by more than a trigger.
-    if (!detector_.arrival_tolerance && nearly_a_trigger < kArrivalJitter) return false;
+    const Duration was_apart = std::exchange(apart_, abs(later));
+    // It would have come with the next train of the earlier module.
+    const Duration pace = (later > 0ns ? leg.other : leg.own).end->pace;
+    const Duration unsure = std::max(pace / 8, std::min(pace * 2 / 5, kUsualJitter));
+    const Duration nearly_a_trigger = pace - unsure;
     if (abs(later) <= std::max(nearly_a_trigger, detector_.arrival_tolerance.value_or(0ns))) {
       return false;
     }
     const Duration gain = leg.other.end->pace - leg.own.end->pace;
-    if ((later > 0ns ? gain : -gain) > pace / 8) return false;
+    // Jitter must not excuse one that has just fallen a trigger behind.
+    const bool is_fresh = abs(later) < 2 * pace && abs(later) >= was_apart;
+    if ((later > 0ns ? gain : -gain) > (is_fresh ? unsure : pace / 8)) return false;
     proof_.has_witness = false;
     proof_.blame = later;
     return true;
@@ -279,6 +282,7 @@ class Walk {
   double rate_ = 1;       // Of the first clock to the second,
   double drift_ = detector_.clock_tolerance;  // to within this.
   bool has_settled_ = false;
+  Duration apart_{};  // The arrivals of the last train that both remember.
   StepProof proof_;
   Duration error_{};         // Of its `off_by`.
   bool is_refuted_ = false;  // That counts from a witness.

@@ -15,6 +15,8 @@ namespace trainline {
 // up. So late trains wait here, for as long as builders wait for them, and are told how much of
 // their lateness was made up. Builders compare the rest with the other modules', which have it too
 // if the triggers have paused.
+// A module that has missed a trigger is late by the time to the next, which may be less than usual.
+// So every train also waits to see whether the next comes early.
 class Lags {
  public:
   using PackedTrain = PackingIntake::PackedTrain;
@@ -34,20 +36,29 @@ class Lags {
     Duration by{};
   };
 
+  [[nodiscard]] Instant arrival_of(const Sighting& sighting) const;
   [[nodiscard]] Duration lateness(const PackedTrain& train) const;
+  [[nodiscard]] Duration half_a_trigger() const;
   [[nodiscard]] Duration slack() const;
+  [[nodiscard]] Duration jitter() const;
   [[nodiscard]] Duration for_next() const;
   [[nodiscard]] Duration patience() const;
   [[nodiscard]] bool are_steady(const Late& earlier, const Late& later) const;
+  [[nodiscard]] bool is_rush(const Late& earlier, const Late& later) const;
   [[nodiscard]] std::optional<Duration> lasting_lateness(std::span<const Late> trains) const;
+  [[nodiscard]] std::vector<Duration> made_up_by(std::span<const Late> trains,
+                                                 Duration lasting) const;
   void release_oldest();
-  void pass_on(PackedTrain train, bool is_break, Instant due);
+  void pass_on(PackedTrain train, Instant due, Instant since);
+  void follow(const PackedTrain& train, Instant due);
+  void release_last();
 
   const DetectorConfig& detector_;
   Sink sink_;
   Pace pace_{detector_};
-  TrainId passed_{};  // The last train that was passed on,
-  Instant due_{};     // and when it was due.
+  TrainId passed_{};          // The last train that was passed on,
+  Instant due_{};             // and when it was due.
+  std::optional<Late> last_;  // That train, until the next can no longer be early.
   std::vector<Late> late_;
 };
 

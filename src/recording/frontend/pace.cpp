@@ -34,8 +34,7 @@ void Pace::hear(const Sighting& sighting) {
 Duration Pace::of_trains() const { return median_of(latest_.intervals); }
 
 Duration Pace::of_triggers() const {
-  const Duration each = of_trains() / detector_.triggers_in_train(median_of(latest_.spreads));
-  return each > 2 * kArrivalJitter ? each : of_trains();
+  return of_trains() / detector_.triggers_in_train(median_of(latest_.spreads));
 }
 
 Duration Pace::made_up_within(const Sighting& sighting) const {
@@ -44,6 +43,12 @@ Duration Pace::made_up_within(const Sighting& sighting) const {
   const Duration usual =
       std::min(median_of(latest_.spreads), period - period / detector_.shape.frames);
   return std::max(usual - sighting.spread, 0ns);
+}
+
+Duration Pace::lost_within(const Sighting& sighting) const {
+  if (of_triggers() == of_trains()) return 0ns;
+  const Duration period = detector_.beat.period;
+  return std::max(sighting.spread - (period - period / detector_.shape.frames), 0ns);
 }
 
 }  // namespace trainline

@@ -20,10 +20,12 @@ class Pace {
   void hear(const Sighting& sighting);
 
   [[nodiscard]] Duration of_trains() const;
-  // Less than that if each frame has a trigger of its own, and arrivals can tell those apart.
+  // Less than that if each frame has a trigger of its own.
   [[nodiscard]] Duration of_triggers() const;
   // How much sooner than usual its last frame followed its first, if each has a trigger of its own.
   [[nodiscard]] Duration made_up_within(const Sighting& sighting) const;
+  // Likewise how much later.
+  [[nodiscard]] Duration lost_within(const Sighting& sighting) const;
 
  private:
   struct Latest {

@@ -49,10 +49,11 @@ StepRecord::Entry StepRecord::add(TrainId train, const Sighting& sighting,
   if (stamp || !last_stamp_) {
     pace_.hear(sighting);
     const bool has_only_counter = detector_.trust_frame_counter && !has_clock_;
+    const Duration pace = std::min(pace_.of_triggers(), sighting.to_next.value_or(Duration::max()));
     history_.add({train, stamp.value_or(0ns), has_clock_, sighting.arrived, entry.triggered,
                   steady_to_hall, sighting.lost_before.value_or(0), sighting.held_up > 0ns,
                   sighting.is_catching_up, sighting.made_up,
-                  has_only_counter ? std::optional(pace_.of_triggers()) : std::nullopt});
+                  has_only_counter ? std::optional(pace) : std::nullopt});
   }
   entry.evidence.history = history_.trains();
   if (stamp && has_clock_) {

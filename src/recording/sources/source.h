@@ -45,6 +45,7 @@ struct Sighting {
   bool is_catching_up = false;      // Likewise: it was late, and the next trains were less so.
   std::optional<Duration> made_up;  // Likewise: how much of its lateness did not last.
   bool is_id_unconfirmed = false;   // And this, which is as in Evidence.
+  std::optional<Duration> to_next;  // And how soon the next trigger followed, if it came early.
 };
 
 // The front-end's side. Any thread may call it, but only one at a time.

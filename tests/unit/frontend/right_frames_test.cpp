@@ -877,10 +877,62 @@ TEST(RightFrames, WithNoTimestampsAMissedTriggerIsSeenAtAHighRateIfArrivalsAreSa
   EXPECT_EQ(mixed_at_a_kilohertz(500us), 0);
 }
 
-// Known issue 1.27.
 TEST(RightFrames, WithNoTimestampsAMissedTriggerIsSeenAtAHighRate) {
-  const std::ptrdiff_t mixed = mixed_at_a_kilohertz(std::nullopt);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mixed, 0), "mixed");
+  EXPECT_EQ(mixed_at_a_kilohertz(std::nullopt), 0);
+}
+
+TEST(RightFrames, WithNoTimestampsAMissedTriggerIsSeenJustAsTheTriggersSpeedUp) {
+  for (const Duration period : {1000ms, 100ms, 10ms, 1ms}) {
+    for (const int percent : {15, 30, 45, 60, 75, 85}) {
+      for (const unsigned fast_before : {0, 1, 2, 3}) {
+        SCOPED_TRACE(fmt::format("{} ms, {}%, after {}", period / 1ms, percent, fast_before));
+        Script script({3, 1, period, false});
+        script.trains(10);
+        script.interval = period * percent / 100;
+        script.trains(fast_before);
+        miss_a_trigger(script, 1);
+        script.trains(20);
+        script.check();
+      }
+    }
+  }
+}
+
+// Each frame has its own trigger. Module 1 misses one, at each place in a train in turn.
+void expect_no_mixing_in_jitter(unsigned frames, Duration interval, Duration jitter) {
+  std::ptrdiff_t mixed = 0;
+  for (unsigned missed = 400; missed < 416; ++missed) {
+    std::mt19937 random(missed);
+    PacketHall hall(3, frames, interval * frames, with_neither);
+    for (std::uint16_t module = 0; module < 3; ++module) {
+      for (unsigned trigger = 0, frame = 1; trigger < 600; ++trigger) {
+        if (module == 1 && trigger == missed) continue;
+        const Duration time = interval * trigger + 1us * (random() % (jitter / 1us));
+        hall.send(1s + time, {.frame = frame++, .module = module}, {trigger});
+      }
+    }
+    const std::vector<PacketHall::Stored> stored = hall.run();
+    mixed += std::ranges::count_if(stored, [&](const PacketHall::Stored& it) {
+      return it.frames.back().trigger + 1 != raw(it.id) * frames;
+    });
+    if (jitter >= interval / 4) continue;
+    EXPECT_EQ(stored.size(), 1200 / frames + missed / frames);
+  }
+  EXPECT_EQ(mixed, 0);
+}
+
+TEST(RightFrames, WithNoTimestampsJitterHidesNoMissedTrigger) {
+  for (const unsigned frames : {1, 8}) {
+    for (const Duration interval : {2500us, 20'000us, 100'000us}) {
+      SCOPED_TRACE(fmt::format("{} frames, {} us apart", frames, interval / 1us));
+      expect_no_mixing_in_jitter(frames, interval, 300us);
+    }
+  }
+}
+
+// Known issue 1.27.
+TEST(RightFrames, WithNoTimestampsJitterOfNearlyATriggerHidesNoMissedOne) {
+  EXPECT_NONFATAL_FAILURE(expect_no_mixing_in_jitter(8, 1ms, 900us), "mixed");
 }
 
 TEST(RightFrames, WithNoTimestampsAMissedTriggerIsSeenInAHoldUp) {

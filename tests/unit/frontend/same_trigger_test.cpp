@@ -1,6 +1,7 @@
 // Modules whose counters or clocks begin anew, or slip by a part of a train.
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "packet_hall.h"
@@ -334,6 +335,25 @@ TEST(TriggerTimes, WithNoTimestampsAPauseInAHoldUpMakesNoTimeEarlyThoughTriggers
     hold_ups.add({.train = TrainId{kFirstId + trigger}, .sighting = {.arrived = now}}, false, now);
   }
   EXPECT_EQ(passed, 200);
+}
+
+// Known issue 3.69.
+TEST(TriggerTimes, WithNoTimestampsTriggersThatSpeedUpAsAHoldUpBeginsMakeNoTimeEarly) {
+  const auto triggered = [](int trigger) {
+    return trigger < 100 ? 20ms * trigger : 2068ms + 16'600us * (trigger - 100);
+  };
+  const DetectorConfig detector{.beat = {.period = 20ms}};
+  int passed = 0;
+  int early = 0;
+  HoldUps hold_ups(detector, [&](const HoldUps::PackedTrain& it, bool /*is_break*/) {
+    if (it.sighting.arrived - it.sighting.held_up < Instant{triggered(passed++)}) ++early;
+  });
+  for (int trigger = 0; trigger < 200; ++trigger) {
+    const Instant now{std::max<Duration>(triggered(trigger), trigger < 100 ? 0ms : 2270ms)};
+    hold_ups.advance(now);
+    hold_ups.add({.train = TrainId{kFirstId + trigger}, .sighting = {.arrived = now}}, false, now);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early, 0), "early");
 }
 
 TEST(TriggerTimes, ATimestampThatWasRoundedDownMakesNoTimeEarly) {
