@@ -49,7 +49,8 @@ struct RunSettings {
   std::uint32_t audited_per_million = 0;  // Of all frames, which are kept whatever they hold.
   std::uint8_t tracks = 0;                // How many further sources it records (tracks.h).
   std::optional<SourceSpec> source;       // Only a track has one.
-  Unstated unstated;                      // As it began. Earlier releases did not note it.
+  Unstated unstated;                      // As it began.
+  bool notes_unstated = false;            // A run of 0.5.0 or earlier does not.
 
   // If so, only its verdicts have its trains' times, and `beat` is an estimate (trigger_time.h).
   [[nodiscard]] bool has_own_ids() const {

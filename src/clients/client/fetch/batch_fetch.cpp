@@ -29,7 +29,9 @@ void add_unlisted_masters(const fs::path& folder, RunId run, std::vector<FileSum
 
 RunSettings FetchContext::settings() const {
   RunSettings settings = session.run(run).settings;
-  if (!manifest.selection.as_photons) return settings;
+  if (is_export) return settings;
+  if (!manifest.selection.as_photons)
+    return without_old_defaults(std::move(settings), session.config());
   settings = with_later_keys(std::move(settings), session.config());
   settings.processing = Processing::photons;
   return settings;

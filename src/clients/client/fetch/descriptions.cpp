@@ -35,9 +35,10 @@ bool Descriptions::write(FetchContext& context, FetchReport& report) {
   const RunSettings settings = with_later_keys(context.settings(), context.session.config());
   if (has_ended_) return true;
   const auto end = [&] {
-    const auto note = note_on_changed_keys(settings, context.session.config());
-    if (note && (context.manifest.selection.as_photons || !report.crystallography.empty())) {
-      report.notes.push_back(*note);
+    if (context.manifest.selection.as_photons || !report.crystallography.empty()) {
+      std::ranges::copy(
+          notes_on_keys(context.session.run(context.run).settings, context.session.config()),
+          std::back_inserter(report.notes));
     }
     return has_ended_ = true;
   };

@@ -145,6 +145,7 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
     return settings;
   }
   settings.unstated = unstated_with(config, dark);
+  settings.notes_unstated = true;
   if (dark != nullptr) {
     (settings.needs_constants() ? settings.dark_run : settings.measured_with) = dark->id;
     settings.gains_misfit = gains_misfit(config, *dark, settings);
