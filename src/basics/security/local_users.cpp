@@ -88,6 +88,11 @@ std::optional<uid_t> sender_of(const sockaddr_in& from, const sockaddr_in& to) {
   return found->idiag_uid;
 }
 
+bool has_unread_datagrams(const sockaddr_in& at) {
+  const auto found = socket_at({}, at, IPPROTO_UDP);
+  return found && found->idiag_rqueue != 0;
+}
+
 LocalUsers::LocalUsers(const Config& config)
     : listed_(config.hall.users),
       board_(config.roster_board),

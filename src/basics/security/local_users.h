@@ -23,6 +23,8 @@ std::optional<uid_t> caller_of(int connection);
 std::optional<uid_t> server_of(int connection);
 // Who holds the UDP socket on this machine from which a datagram came. Nothing if it is closed.
 std::optional<uid_t> sender_of(const sockaddr_in& from, const sockaddr_in& to);
+// Whether datagrams wait in a UDP socket on this machine that receives at this address.
+bool has_unread_datagrams(const sockaddr_in& at);
 
 // Those who may use such a hall: the user who runs it, root, and `hall.users`.
 class LocalUsers {

@@ -10,6 +10,7 @@
 #include "base/descriptor.h"
 #include "config/addresses.h"
 #include "input/open_frames.h"
+#include "security/local_users.h"
 #include "sources/dice.h"
 #include "sources/jungfrau_packet.h"
 #include "udp/intake_process.h"
@@ -25,6 +26,8 @@ constexpr std::size_t kPacketsPerSend = 7;  // As many as fit into 64 KB.
 constexpr std::size_t kFramingBytes = 66;   // UDP, IP and Ethernet.
 constexpr Duration kShortestSleep = 200us;
 constexpr Duration kLongestSleep = 100ms;
+constexpr Duration kReadWithin = 10s;
+constexpr Duration kLookedUpWithin = 20ms;     // Of being read.
 constexpr unsigned kFurthestReordering = 200;  // Packets.
 
 WallTime now() { return std::chrono::system_clock::now(); }
@@ -82,10 +85,20 @@ class Emulator {
       send(burst);
       ++done_.trains;
     }
+    await_reader(stop);
     return done_;
   }
 
  private:
+  // A front-end on this machine takes packets only while it can see whose socket sent them.
+  void await_reader(const std::stop_token& stop) const {
+    const WallTime until = now() + kReadWithin;
+    for (bool is_unread = true; is_unread && now() < until && !stop.stop_requested();) {
+      is_unread = std::ranges::any_of(addresses_, security::has_unread_datagrams);
+      std::this_thread::sleep_for(kLookedUpWithin);
+    }
+  }
+
   std::vector<Packet> make_burst(TrainId train, std::uint64_t count, Duration since_start) {
     const Shape& shape = detector_.shape;
     const unsigned packets_per_port = packets_per_frame_ / addresses_.size();

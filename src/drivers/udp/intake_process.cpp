@@ -134,7 +134,7 @@ class Receiver {
     }
     const Instant arrived = now();
     log_.append({arrived, bytes, datagram_bytes, drops_[0] + drops_[1], port,
-                 origins_.of(from, to, was_fragmented, arrived)});
+                 origins_.of(from, to, datagram_bytes, was_fragmented, arrived)});
     return true;
   }
 

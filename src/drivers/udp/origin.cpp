@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kAskEvery = 1s;
 constexpr Duration kLastPacketsWithin = 5s;  // They may be read after their socket has closed.
 constexpr std::size_t kMostSenders = 1024;
+constexpr std::size_t kMostInOrdinaryFrame = 1472;  // Bytes of a datagram.
 
 in_addr_t number_of(const sockaddr* address) {
   return reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr;
@@ -40,8 +41,8 @@ void OriginFinder::list_networks() {
   ::freeifaddrs(first);
 }
 
-Origin OriginFinder::of(const sockaddr_in& from, const sockaddr_in& to, bool was_fragmented,
-                        Instant now) {
+Origin OriginFinder::of(const sockaddr_in& from, const sockaddr_in& to, std::size_t bytes,
+                        bool was_fragmented, Instant now) {
   using enum Origin::Kind;
   const in_addr_t sender = from.sin_addr.s_addr;
   const auto is_neighbour = [&] {
@@ -59,7 +60,7 @@ Origin OriginFinder::of(const sockaddr_in& from, const sockaddr_in& to, bool was
     const std::optional<uid_t> user = owner_of(from, to, now);
     return {user ? local : closed_socket, from.sin_addr, user.value_or(0)};
   }
-  if (!was_fragmented) return {whole, from.sin_addr};
+  if (!was_fragmented) return {bytes > kMostInOrdinaryFrame ? whole : small, from.sin_addr};
   return {is_neighbour() ? fragmented : afar, from.sin_addr};
 }
 
@@ -85,6 +86,8 @@ std::string OriginGuard::objection_to(const Origin& origin) const {
     case Origin::Kind::afar:
       return fmt::format("{}, which is in another subnet and sends no jumbo frames",
                          text_of(origin.address));
+    case Origin::Kind::small:
+      return fmt::format("{}, which are too small to be a detector's", text_of(origin.address));
     case Origin::Kind::local:
       if (origin.user == self_ || users_.admits(origin.user)) return {};
       return fmt::format("user {} on its machine, who is not in hall.users", origin.user);

@@ -18,11 +18,12 @@ namespace trainline {
 
 struct Origin {
   enum class Kind : std::uint32_t {
-    whole,         // From another machine in one frame, as a detector sends, whatever its address.
-    fragmented,    // In several, from the subnet to which it was sent.
-    afar,          // In several, from any other machine.
-    local,         // From a socket of `user`.
-    closed_socket  // From this machine, by nobody knows whom.
+    whole,          // From another machine in one frame, as a detector sends, whatever its address.
+    fragmented,     // In several, from the subnet to which it was sent.
+    afar,           // In several, from any other machine.
+    local,          // From a socket of `user`.
+    closed_socket,  // From this machine, by nobody knows whom.
+    small           // From another machine, in a frame that any network carries.
   };
   Kind kind = Kind::whole;
   in_addr address{};
@@ -33,7 +34,8 @@ struct Origin {
 class OriginFinder {
  public:
   OriginFinder() { list_networks(); }
-  Origin of(const sockaddr_in& from, const sockaddr_in& to, bool was_fragmented, Instant now);
+  Origin of(const sockaddr_in& from, const sockaddr_in& to, std::size_t bytes, bool was_fragmented,
+            Instant now);
 
  private:
   struct Network {

@@ -1,10 +1,14 @@
 """A hall takes a detector's packets only from where its detector can be."""
 
+import os
+import signal
 import subprocess
 import sys
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
-from detector.test_udp import udp_hall
+from detector.test_udp import command_line, udp_hall
 from halls import need_privileges
 
 from security.test_local_users import FRIEND, STRANGER
@@ -15,19 +19,20 @@ SIZES = {"modules": 1, "builders": 1, "storage": 2, "frames": 1, "rows": 16, "co
 AFAR = "198.19.0.9"
 SEND = """
 import os, socket, struct, sys, time
-user, source, host, port = sys.argv[1:]
+user, source, host, port, pixel_bytes = sys.argv[1:]
 os.seteuid(int(user))
 out = socket.socket(type=socket.SOCK_DGRAM)
 out.bind((source, 0))
 for train in range(1, 2000):
     header = struct.pack("<QIIQQHHHHIHBB", train, 10, 0, train, 0, 0, 0, 0, 0, 0, 0, 3, 2)
-    out.sendto(header + bytes(8192), (host, int(port)))
+    out.sendto(header + bytes(int(pixel_bytes)), (host, int(port)))
     time.sleep(0.1)
 """
 
 
-def send(rig, user, source, host, prefix=()):
+def send(rig, user, source, host, prefix=(), pixel_bytes=8192):
     argv = [*prefix, sys.executable, "-c", SEND, str(user), source, host, str(rig.base_port)]
+    argv.append(str(pixel_bytes))
     rig.stack.callback(rig.stack.enter_context(subprocess.Popen(argv)).kill)
 
 
@@ -87,3 +92,30 @@ def test_a_detector_may_have_an_address_of_another_subnet(rig):
     hall, _, other = start_beside_two_machines(rig)
     send(rig, 0, AFAR, HOME, other)
     wait_for("packets", lambda: frontend(hall).get("packets") or None)
+
+
+def test_small_datagrams_from_another_machine_are_not_blamed_on_the_detector(rig):
+    hall, _, other = start_beside_two_machines(rig)
+    send(rig, 0, "0.0.0.0", HOME, other, pixel_bytes=0)
+    await_ignored(hall, "too small to be a detector's")
+    assert "sends packets of" not in hall.cli("run", "start", "--trains", 1).text
+
+
+def test_the_emulator_keeps_its_socket_until_its_packets_have_been_read(rig):
+    hall = udp_hall(rig, SIZES)
+    [intake] = {p.pid for p in hall.processes() if b"\0intake\0" in command_line(p.pid)}
+    os.kill(intake, signal.SIGSTOP)
+    try:
+        emulator = rig.emulate(hall, "--trains", 1, wait=False)
+        wait_for("its packet", lambda: unread_bytes(intake, rig.base_port) or None)
+        with suppress(subprocess.TimeoutExpired):
+            emulator.wait(1)
+    finally:
+        os.kill(intake, signal.SIGCONT)
+    wait_for("packets", lambda: frontend(hall).get("packets") or None)
+    assert emulator.wait() == 0
+
+
+def unread_bytes(pid, port):
+    sockets = (line.split() for line in Path(f"/proc/{pid}/net/udp").read_text().splitlines())
+    return sum(int(it[4].split(":")[1], 16) for it in sockets if it[1].endswith(f":{port:04X}"))
