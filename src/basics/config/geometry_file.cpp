@@ -467,9 +467,12 @@ Geometry read_crystfel_geometry(std::istream& text, Geometry geometry, const Sha
   }
   add_shadows(lines, panels, geometry);
   if (geometry.bad_areas.size() + geometry.shadows.size() > kMostBadAreas) {
-    throw ConfigError(fmt::format(
-        "{}: masks over {} rectangles of chips; use `trainline constants import` for such a mask",
-        geometry.file, kMostBadAreas));
+    fmt::print(stderr,
+               "{}: masks over {} rectangles of chips, so it masks nothing; use `trainline "
+               "constants import` for such a mask\n",
+               geometry.file, kMostBadAreas);
+    geometry.bad_areas.clear();
+    geometry.shadows.clear();
   }
   lines.refuse_idle_lines();
   return geometry;

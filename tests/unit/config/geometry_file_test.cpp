@@ -117,6 +117,18 @@ TEST(GeometryFile, NamesAMaskThatHasNoEffectAndGoesOn) {
   EXPECT_EQ(read(kTwoChips + "a/no_index = True").bad_areas.size(), 1U);
 }
 
+TEST(GeometryFile, NamesAMaskOfTooManyRectanglesAndGoesOn) {
+  std::string lines;
+  for (int region = 0; region <= 4096; ++region) {
+    for (const char* key : {"min_fs", "max_fs", "min_ss", "max_ss"}) {
+      lines += "bad" + std::to_string(region) + "/" + key + " = 1\n";
+    }
+  }
+  testing::internal::CaptureStderr();
+  EXPECT_NO_THROW(EXPECT_TRUE(read(kTwoChips + lines) == read(kTwoChips)));
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr("over 4096 rectangles"));
+}
+
 TEST(Panels, APartialReadoutHasTheSeamInItsMiddle) {
   const std::vector chips = chips_of(Sensor::jungfrau, {.rows = 256, .cols = 1024});
   ASSERT_EQ(chips.size(), 8U);
