@@ -131,3 +131,14 @@ def test_skipped_ids_cost_no_later_train_while_the_control_nodes_are_away(rig):
     stored = detector.stored(run)
     for trigger in range(since, since + 20):
         assert stored[FIRST + 300 + trigger, 0] == whole(trigger)
+
+
+def test_a_jump_back_ends_the_run_though_the_coordinator_pauses(rig):
+    detector = TaggedDetector(rig, 2)
+    hall, run = detector.hall, detector.start_run()
+    detector.await_saved(run)
+    with faults.paused(hall, hall.leader()):
+        since = jump(detector, -8)
+        await_trigger(detector, since + 30)
+    hall.leader()
+    expect_end_before(detector, run, since)
