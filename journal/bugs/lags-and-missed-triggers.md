@@ -14,7 +14,7 @@
 
 **Found in review,** by another model. If each frame had its own trigger and the next train came too late to be awaited, one hold-up of a frame's time cost the module three trains. A train's last frame now shows what its first has made up (`WithNoTimestampsEvenFramesAtALowRate…`).
 
-**Left.** Above 175 Hz a trigger is less than the 5 ms by which arrivals may differ, so a missed one is seen only if `arrival_tolerance_s` is set lower (`WithNoTimestampsAMissedTriggerIsSeenAtAHighRate` is the expected failure). The least lateness over many trains could show it, but on a busy machine every train would then wait. The pace needs two trains to follow a faster rate.
+**Left,** and [taken up later](missed-triggers-in-jitter.md). Above 175 Hz a trigger is less than the 5 ms by which arrivals may differ, so a missed one is seen only if `arrival_tolerance_s` is set lower (`WithNoTimestampsAMissedTriggerIsSeenAtAHighRate` is the expected failure). The least lateness over many trains could show it, but on a busy machine every train would then wait. The pace needs two trains to follow a faster rate.
 
 **Wrong guesses.** Doubting every hold-up that left some lateness cost a module in one harmless story of 1,500. A pace that counted the waits around a rush was four times too long after two hold-ups. Holding by time alone overflowed the buffer at three times the rate.
 

@@ -22,5 +22,6 @@ At 1 kHz, jitter of 0.9 ms mixed triggers in most stories, and cost up to 45% of
 **Cost.** With several such modules, each train is up to a period later. Of `--triggers` 1 to 60,000, 11 kept a sound module's frames apart, where about 7 were to be expected before. None mixed triggers.
 
 **2.111 stays.** Its six seeds, and most of those 11, have a pause of the triggers within one module's hold-up. That module's packets are then just those of one that missed triggers. Only later trains of another module tell the two apart, and that module has sent its fragment by then. A fix needs builders to ask front-ends for later arrivals, which is a new message. It was not built.
+Those six now pass only because the new timing gives them other stories. 21961, 22079 and 32366 show it instead.
 
 **Tests.** `WithNoTimestampsAMissedTriggerIsSeenAtAHighRate`, `…JustAsTheTriggersSpeedUp`, `WithNoTimestampsJitterHidesNoMissedTrigger` and `Load.FastModulesWithOnlyACounter…`.
