@@ -31,6 +31,9 @@ add_test(NAME Simulate.RestartAsIdsJumpBack COMMAND simulate --triggers --seeds 
 add_test(NAME Simulate.ClockRestartsInAPause COMMAND simulate --triggers --seeds 364577)
 add_test(NAME Simulate.Machines COMMAND simulate --machines --seeds 1..100)
 add_test(NAME Simulate.DrainWithForgottenConstants COMMAND simulate --machines --seeds 112339)
+add_test(NAME Simulate.OutageWithAnEmptyDriveLost COMMAND simulate --machines --seeds 544412)
+add_test(NAME Simulate.DiskFailsBelowTheFloor COMMAND simulate --machines --seeds 530172)
+add_test(NAME Simulate.CutBelowTheFloor COMMAND simulate --machines --seeds 590448)
 add_test(NAME Simulate.Sources COMMAND simulate --sources --seeds 1..200)
 # Under sanitizers these take minutes, so they begin first.
 set_tests_properties(Simulate.Sources Simulate.Outages Simulate.Machines Simulate.Triggers1To250

@@ -115,6 +115,7 @@ void Disk::lose_drive(unsigned drive) {
     if (file.drive == drive) lose(name);
   }
   lost_drives_.insert(drive);
+  lost_a_drive = true;
   report_.has_none = lost_drives_.size() == drives;
   report_.lacks_until = world_.wall();
   ++report_.changes;

@@ -82,8 +82,9 @@ class Disk final : public LabelledShelf {
   // Pieces that a fault destroyed and that have not been stored again.
   std::map<PieceKey, Piece> destroyed;
   std::optional<Image> aside;
-  bool harmed = false;     // Since the hall was last at rest.
-  bool exchanged = false;  // For another node's. Likewise.
+  bool harmed = false;        // Since the hall was last at rest.
+  bool exchanged = false;     // For another node's. Likewise.
+  bool lost_a_drive = false;  // Likewise. The hall cannot tell if it was empty.
   // The node has deleted pieces of this range, of which these were intact.
   std::function<void(RangeKey, const std::vector<PieceKey>&)> on_dropped;
   std::function<void(FileKey, const File&)> on_visible;

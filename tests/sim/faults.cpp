@@ -14,6 +14,12 @@ Fault at(NodeId node, Action heal) {
   return fault;
 }
 
+Fault disabling(NodeId node, Action heal) {
+  Fault fault = at(node, std::move(heal));
+  if (node.role == Role::storage) fault.disables.insert(node.index);
+  return fault;
+}
+
 // Sets a field of the simulation until the fault heals.
 template <class T>
 Action set(Hall& hall, T& field, T value, const std::string& what) {
@@ -39,7 +45,7 @@ Fault power_off(Hall& hall, NodeId node) {
 
 Fault pause(Hall& hall, NodeId node) {
   hall.pause(node);
-  return at(node, [&hall, node] { hall.resume(node); });
+  return disabling(node, [&hall, node] { hall.resume(node); });
 }
 
 Action with_jam(Hall& hall, Machine& machine, const Action& heal) {
@@ -71,7 +77,11 @@ Fault cut(Hall& hall, NodeId node, const std::vector<NodeId>& peers, Way way) {
     }
   };
   change(&Network::cut, "is cut off");
-  return at(node, [change] { change(&Network::mend, "is mended"); });
+  const Action heal = [change] { change(&Network::mend, "is mended"); };
+  const auto has_all = [&](Role role) {
+    return std::ranges::count(peers, role, &NodeId::role) == hall.config.count(role);
+  };
+  return has_all(Role::builder) || has_all(Role::control) ? disabling(node, heal) : at(node, heal);
 }
 
 Fault isolate(Hall& hall, NodeId node, Way way) {
@@ -96,9 +106,10 @@ Fault glitch(Hall& hall, unsigned module, Glitch::Kind kind) {
 }
 
 Fault spoil_disk(Hall& hall, unsigned node, Disk::Health health) {
-  return {
+  return disabling(
+      storage_node(node),
       set(hall, hall.disks[node].health, health,
-          fmt::format("disk {} is {}", node, health == Disk::Health::full ? "full" : "failing"))};
+          fmt::format("disk {} is {}", node, health == Disk::Health::full ? "full" : "failing")));
 }
 
 Fault slow_disk(Hall& hall, unsigned node, Duration delay) {

@@ -14,6 +14,7 @@ struct Fault {
   RunId may_lose_run{};     // Or only safety for this run.
   bool may_delay = true;    // Otherwise every train is decided within 2.5 s.
   Duration heals_within{};  // After the call of `heal`.
+  StorageSet disables;      // These nodes keep running, but can store nothing.
 };
 
 // Each of these begins a fault at once.

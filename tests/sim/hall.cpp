@@ -287,7 +287,7 @@ void Hall::await_rest(Duration limit) {
   if (!std::exchange(has_rested_, true)) causes_.begin();
   for (Disk& disk : disks) {
     disk.destroyed.clear();
-    disk.harmed = disk.exchanged = false;
+    disk.harmed = disk.exchanged = disk.lost_a_drive = false;
   }
 }
 

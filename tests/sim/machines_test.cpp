@@ -183,6 +183,47 @@ TEST_P(Machines, NoTrainIsSavedOnOneIfTheFloorIsAMachine) {
   rest();
 }
 
+// No later train pushes the last ones out of the front-ends' buffers.
+TEST_P(Machines, BelowTheFloorTheLastTrainsWaitNoLongerThanTheOthers) {
+  Plan plan = small_hall();
+  plan.config.hall.at_least = {1, Domain::machine};
+  open_on({0, 0, 1, 1}, 32, plan);
+  const auto& run = start(60);
+  until_trigger(run.first + 5);
+  hall->wait(hall->config.detector.beat.period * 3 / 4);
+  const std::array faults{crash(*hall, storage_node(2)), crash(*hall, storage_node(3))};
+  until_trigger(run.last.value());
+  hall->wait(hall->config.recovery.patience + 10s);
+  ASSERT_TRUE(run.all_decided());
+  EXPECT_EQ(run.tally.complete, 6U);
+  EXPECT_EQ(run.by_reason.at(Reason::no_storage), 54U);
+  until([&] { return run.finished(); });
+  for (const Fault& fault : faults) fault.heal();
+  rest();
+}
+
+// The two may have saved a train between them, even if the drive was empty.
+TEST_P(Machines, AfterAnOutageWithOneAwayAndADriveOfAnotherLostTheOperatorIsAsked) {
+  open_on({0, 1, 2, 0, 1, 2}, 32);
+  hall->disks[4].drives = 2;
+  swap_disk(*hall, 3, {});
+  rest();
+  const auto& run = start(20);
+  on_all(*hall, Role::control, crash);
+  until_trigger(run.first + 10);
+  lose_drive(*hall, 4, 1);
+  for (const NodeId node : hall->config.nodes()) hall->power_off(node);
+  hall->wait(2s);
+  for (const NodeId node : hall->config.nodes()) {
+    if (node != storage_node(3)) hall->start(node);
+  }
+  until([&] { return asks_to_give_up(*hall); });
+  EXPECT_THAT(warnings(Role::control), HasSubstr("storage-3, storage-4 may have saved trains"));
+  give_up(*hall);
+  until([&] { return run.finished(); });
+  EXPECT_GE(run.tally.complete, 9U);
+}
+
 TEST_P(Machines, TrainsWhoseNodesMoveTogetherBeforeTheirVerdictsAreSavedWithMoreParity) {
   open_on({0, 1, 2, 3, 4, 5});
   bool holds_verdicts = true;

@@ -525,7 +525,8 @@ class Scenario {
     // After an earlier loss for good, the fault may take one machine or rack too many.
     const auto is_below_floor = [&] {
       const Protection& protection = hall_.catalog().roster().protection;
-      return !protection.can_meet(protection.floor, hall_.storage_up());
+      const StorageSet storing = hall_.storage_up() - schedule_.allowed().disables;
+      return !protection.can_meet(protection.floor, storing);
     };
     const auto is_over = [&] { return finished() || !schedule_.persists() || is_below_floor(); };
     hall_.await(is_over, 60s);
@@ -552,7 +553,8 @@ class Scenario {
   void give_up_if_two_folders_are_gone() {
     unsigned gone = 0;
     for (unsigned node = 0; node < hall_.disks.size(); ++node) {
-      gone += !hall_.is_up(storage_node(node)) || hall_.disks[node].harmed ? 1 : 0;
+      const Disk& disk = hall_.disks[node];
+      gone += !hall_.is_up(storage_node(node)) || disk.harmed || disk.lost_a_drive ? 1 : 0;
     }
     if (gone < (hall_.config.hall.redundancy ? 2 : 1)) return;
     hall_.await(

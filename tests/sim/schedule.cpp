@@ -93,6 +93,7 @@ void Schedule::strike(std::optional<NodeId> target) {
   allowed_.may_lose = allowed_.may_lose || fault.may_lose || too_long;
   allowed_.may_lose_run = std::max(allowed_.may_lose_run, fault.may_lose_run);
   allowed_.may_delay = allowed_.may_delay || fault.may_delay;
+  allowed_.disables = allowed_.disables | fault.disables;
   if (persists_) {
     heal_lasting_ = fault.heal;
     return;

@@ -253,6 +253,10 @@ void Dispatcher::on_abandon(unsigned builder, const Abandon& abandon) {
   Fragment* fragment = buffer_.find(abandon.train);
   if (fragment == nullptr) return;
   fragment->claimants.erase(builder);
+  // Builders that took turns would always leave a claimant, and keep the train open for ever.
+  if (abandon.reason != Reason::none && host_.now() - fragment->since >= patience_) {
+    fragment->search.is_over = true;
+  }
   review_claims(abandon.train, *fragment);
   buffer_.note_change(abandon.train, *fragment);
   if (!fragment->claimants.empty()) return;
@@ -618,7 +622,7 @@ Dispatcher::Need Dispatcher::need_of(TrainKey train, Fragment& fragment) {
   if (now < search.resume_at) return {};
   // Building a stored train again helps only if other trains can get their verdicts.
   const bool may_help = (!fragment.stored || now >= catalog_failed_at_ + times_.lease) &&
-                        !has_lesser_attempt(fragment);
+                        !has_lesser_attempt(fragment) && !search.is_over;
   const auto need = [&](Plight plight, Purpose purpose, bool is_due = true) {
     return Need{plight, is_due && may_help ? std::optional(purpose) : std::nullopt};
   };

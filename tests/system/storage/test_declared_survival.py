@@ -112,6 +112,18 @@ def test_of_three_machines_one_alone_saves_no_train_by_default(rig):
     expect.none_saved(run, died, revived)
 
 
+def test_a_run_that_ends_below_the_floor_gives_up_its_last_trains_too(rig):
+    toml = "[recovery]\npatience_s = 5"
+    hall = rig.start(light(rig, builders=3, extra_toml=toml, **on(0, 0, 1, 2)), dark=False)
+    run = hall.record()
+    await_trains(run)
+    sleep_until(faults.kill(hall, "storage-2", "storage-3") + 3)
+    hall.cli("run", "stop")  # Too few storage nodes are left to confirm it.
+    last = wait_for("the end", lambda: hall.cli("run", "show", run.run).one()["last_train"])
+    wait_for("the last verdict", lambda: last in run.history.heard())
+    assert not run.history.heard()[last].saved
+
+
 def test_stored_runs_and_their_constants_are_raised_to_a_higher_aim(rig):
     hall = rig.start(light(rig, modules=1, storage=5, trains_per_file=8))
     run = recorded(hall)
