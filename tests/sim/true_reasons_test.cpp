@@ -44,6 +44,20 @@ class TrueReasons : public Script {
     }
   }
 
+  // Two front-ends come back at once, the only builder with `late`, and the third 5 s after that.
+  const trainline::Run& restart_with_a_frontend_away(Role late, Duration delay) {
+    Hall& hall = open(with_buffer(100ms, 2s, 1));
+    const auto& run = start(150);
+    until_trigger(run.first + 10);
+    restart_without(hall, {late, Role::builder, Role::frontend});
+    for (const unsigned module : {0, 1}) hall.start(frontend_node(module));
+    start_after(hall, delay, late);
+    hall.start(builder_node(0));
+    start_after(hall, 5s, Role::frontend);
+    rest();
+    return run;
+  }
+
   void start_after(Hall& hall, Duration time, Role role) {
     hall.wait(time);
     for (const NodeId node : all(role)) hall.start(node);
@@ -203,6 +217,20 @@ TEST_P(TrueReasons, BuildersThatStartEvenLaterAreNoOverload) {
   start_after(hall, 3s, Role::builder);
   rest();
   EXPECT_TRUE(run.by_reason.contains(Reason::builders_unreachable));
+  EXPECT_FALSE(run.by_reason.contains(Reason::overload));
+}
+
+TEST_P(TrueReasons, ANewBuilderThatWaitsForAFrontendIsNoOverload) {
+  const auto& run = restart_with_a_frontend_away(Role::builder, 2600ms);
+  EXPECT_TRUE(run.by_reason.contains(Reason::builders_unreachable));
+  EXPECT_FALSE(run.by_reason.contains(Reason::overload));
+}
+
+// Their buffers are nearly full by then, so the builder's first takeover delay may cost trains.
+TEST_P(TrueReasons, FrontendsThatHearOfTheRunLateLoseNoTrainsToANewBuildersWait) {
+  const auto& run = restart_with_a_frontend_away(Role::control, 1500ms);
+  const auto blamed = run.by_reason.find(Reason::run_unknown);
+  EXPECT_LE(blamed == run.by_reason.end() ? 0 : blamed->second, 5U);
   EXPECT_FALSE(run.by_reason.contains(Reason::overload));
 }
 

@@ -508,13 +508,20 @@ void Attempt::spare_laggard() {
 // A train should need no longer to leave than it did to enter, and parking gets its turn before the
 // whole train is handed on.
 void Attempt::advance_pulling() {
-  if (!unsettled().empty()) return;
-  if (const ModuleSet held = whole_ | checking_;
-      !lacking_.empty() && held.size() < least_modules_) {
+  const ModuleSet held = whole_ | checking_;
+  if (!unsettled().empty()) {
+    // Full front-ends give an unmeasured builder one train at a time, and would shed the others
+    // while it waits for a silent one.
+    if (pulling_.empty() && !held.empty() && asking_ == silent_for(context_.times.takeover)) {
+      context_.meter.note_train();
+    }
+    return;
+  }
+  if (!lacking_.empty() && held.size() < least_modules_) {
     return abandon(held.empty() ? why_lacking_.reason() : Reason::none);
   }
   context_.meter.note_train();
-  if (!is_copy_) context_.meter.note_modules(whole_ | checking_, laggard_);
+  if (!is_copy_) context_.meter.note_modules(held, laggard_);
   phase_ = Phase::processing;
   context_.delivery.log.note_step(
       train_, lacking_.empty()
