@@ -162,7 +162,7 @@ void Channel::on_tick(Duration tick, bool ioc_is_silent) {
     return open();
   }
   if (!ioc_.empty()) {
-    // libca gives a host's number until it has looked up its name.
+    // A libca that is bound to its own lookup (host_names.cpp) changes a number for a name.
     const bool renamed = ioc_ != ca::ca_host_name(handle_);
     if (renamed) link_ = link_to(ioc_ = ca::ca_host_name(handle_));
     if (std::exchange(silent_, ioc_is_silent) == ioc_is_silent && !renamed) return;
