@@ -12,4 +12,4 @@ The tests are in `test_epics_outputs.py`.
 ## What was left alone
 
 A setting in a `calcout` is applied once the record holds it. It may be a threshold, whose write is meant to output nothing.
-A `longout` with `OOPT` On Change or Transition To Zero outputs nothing if it is sent the value that it holds, and that write finishes. Its hardware differs only if something has changed it behind the record's back. Calling it unknown would fail every repeated write.
+A `longout` with `OOPT` On Change or Transition To Zero outputs nothing if it is sent the value that it holds, and that write finishes. Its hardware differs only if something has changed it behind the record's back. Calling it unknown would fail every repeated write. It was [made unknown later](epics-repeated-value-not-output.md).

@@ -36,11 +36,13 @@ class Plain final : public PvDriver {
   Progress write(std::string_view property, const Value& value) override {
     Link& link = links_.find(property)->second;
     link.record.check_fits(value);
+    const std::optional<double> last_processed = link.record.last_processed();
     const Sample before = link.pv.read();
     if (!before.reached) throw Refusal(link.pv.name() + ' ' + before.fault);
     device().require_wanted();
     link.judged = value;
     link.is_refused = false;
+    link.record.on_write(last_processed);
     try {
       return put(link, value);
     } catch (const PutFailed&) {
@@ -67,7 +69,6 @@ class Plain final : public PvDriver {
 
   Progress put(const Link& link, const Value& value) {
     unconfirmed_.erase(&link);
-    link.record.on_write();
     const std::shared_future<Receipt> receipt = link.pv.put_and_await(value);
     const bool is_target = link.declared.property.access == Access::target;
     // A device has one command underway, and a setting does not take that place from a target.

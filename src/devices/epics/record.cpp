@@ -44,6 +44,7 @@ constexpr std::array<std::string_view, 9> kLoopRecords{
     "ao", "bo", "dfanout", "int64out", "longout", "lso", "mbbo", "mbboDirect", "stringout"};
 // EPICS base's slowest period is 10 s.
 constexpr Duration kLongestScan = 15s;
+constexpr unsigned kMostLinks = 16;  // Of a dfanout.
 // How the fields of a multi-bit record's states begin.
 constexpr std::array kStates{"ZR", "ON", "TW", "TH", "FR", "FV", "SX", "SV",
                              "EI", "NI", "TE", "EL", "TV", "TT", "FT", "FF"};
@@ -209,7 +210,14 @@ void Record::check_fits(const Value& value) {
   }
 }
 
-void Record::on_write() {
+std::optional<double> Record::last_processed() {
+  if (!leads_to_output<Refusal>() || !has_output_option<Refusal>()) return std::nullopt;
+  if (require<Refusal>(name_ + ".OOPT", Type::number) == Value{0.0}) return std::nullopt;
+  return as_number(require<Refusal>(name_ + ".PVAL", Type::number));
+}
+
+void Record::on_write(std::optional<double> last_processed) {
+  processed_before_ = last_processed;
   stamp_.reset();
   scanned_at_ = std::chrono::steady_clock::now();
 }
@@ -219,21 +227,25 @@ double Record::number_after_write(const std::string& name) {
 }
 
 // Any other field is a parameter, which is in force once the record holds it.
+template <class Error>
 bool Record::leads_to_output() {
   const std::string field = field_of(pv_.name());
   const auto is = [&](const char* pattern, std::string_view record) {
-    return fnmatch(pattern, field.c_str(), FNM_EXTMATCH) == 0 && kind<Unconfirmed>() == record;
+    return fnmatch(pattern, field.c_str(), FNM_EXTMATCH) == 0 && kind<Error>() == record;
   };
   return field == "VAL" || is("B?(1)[0-9A-F]", "mbboDirect") ||
-         (is_target_ && is("[A-U]", "calcout"));
+         (is_target_ && (is("[A-U]", "calcout") || is("DO[0-9A-F]", "seq")));
 }
 
 bool Record::has_output(double tolerance) {
-  if (!leads_to_output()) return true;
+  if (!leads_to_output<Unconfirmed>()) return true;
   const bool passive =
       as_number(optional_field<Unconfirmed>("SCAN", Type::number)).value_or(0) == 0;
   if (!passive) confirm_enabled();
   const std::string record = kind<Unconfirmed>();
+  if (record == "seq" && field_of(pv_.name()) != "VAL") {
+    throw Unconfirmed(pv_.name() + " was sent the value, but outputs it only when triggered");
+  }
   const bool computes = record == "calcout" && field_of(pv_.name()) != "VAL";
   if (std::ranges::count(kLoopRecords, record) == 0 && record != "aao" && !computes) return true;
   if (!passive && !was_scanned_anew()) return false;
@@ -253,21 +265,45 @@ bool Record::has_output(double tolerance) {
 }
 
 const char* Record::withholding_option(const std::string& kind) {
-  if (kind == "dfanout") {
-    const bool selects = number_after_write(name_ + ".SELM") != 0;
-    return selects && number_after_write(name_ + ".SELN") == 0 ? "SELN" : nullptr;
+  if (kind == "dfanout") return selects_a_link() ? nullptr : "SELN";
+  return !has_output_option<Unconfirmed>() || option_lets_out(kind) ? nullptr : "OOPT";
+}
+
+bool Record::selects_a_link() {
+  enum Mode : std::uint8_t { all, specified, mask };
+  const auto mode = static_cast<int>(number_after_write(name_ + ".SELM"));
+  if (mode == all) return true;
+  const auto selection = static_cast<unsigned>(number_after_write(name_ + ".SELN"));
+  for (unsigned index = 0; index < kMostLinks; ++index) {
+    if (mode == specified ? selection != index + 1 : (selection >> index) % 2 == 0) continue;
+    const std::string field = fmt::format("{}.OUT{:c}$", name_, 'A' + index);
+    const auto link = std::get<std::string>(require<Unconfirmed>(field, Type::text));
+    if (link.starts_with('{') || !pv_in(link).empty()) return true;
   }
-  // Older releases of EPICS base lack the field.
-  if ((kind != "longout" && kind != "calcout") ||
-      type_of(optional_field<Unconfirmed>("OOPT", Type::number)) == Type::unknown) {
-    return nullptr;
-  }
-  enum Option : std::uint8_t { always, on_change, when_zero, when_not_zero, to_zero };
+  return false;
+}
+
+// In older releases of EPICS base, a longout lacks the field.
+template <class Error>
+bool Record::has_output_option() {
+  const std::string record = kind<Error>();
+  return (record == "longout" || record == "calcout") &&
+         type_of(optional_field<Error>("OOPT", Type::number)) != Type::unknown;
+}
+
+bool Record::option_lets_out(const std::string& kind) {
+  enum Option : std::uint8_t { always, on_change, when_zero, when_not_zero, to_zero, to_not_zero };
   const auto option = static_cast<int>(number_after_write(name_ + ".OOPT"));
-  if (option == always || option == on_change) return nullptr;
-  const bool is_zero = number_after_write(name_ + ".VAL") == 0;
-  const bool is_out = is_zero ? option == when_zero || option == to_zero : option == when_not_zero;
-  return is_out ? nullptr : "OOPT";
+  if (option == always) return true;
+  const double now = number_after_write(name_ + ".VAL");
+  if (option == when_zero) return now == 0;
+  if (option == when_not_zero) return now != 0;
+  if (!processed_before_) return false;
+  const double before = *processed_before_;
+  if (option == to_zero) return before != 0 && now == 0;
+  if (option == to_not_zero) return before == 0 && now != 0;
+  const double deadband = kind == "calcout" ? number_after_write(name_ + ".MDEL") : 0;
+  return option == on_change && std::abs(now - before) > deadband;
 }
 
 bool Record::was_scanned_anew() {

@@ -203,10 +203,73 @@ def test_a_text_reaches_an_integer_as_the_number_that_was_checked(rig, monkeypat
         assert ioc.get("V") == number
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="it has output that before")
 @pytest.mark.parametrize("option", ["On Change", "Transition To Zero"])
 def test_a_repeated_value_that_the_record_does_not_output_is_unknown(rig, monkeypatch, option):
     ioc, devices = start_output(rig, monkeypatch, "target", "longout", OOPT=option)
     ioc.put("HARDWARE", 7)
     with pytest.raises(trainline.Unknown, match="OOPT"):
         devices["D"].set("volts", 0).wait()
+
+
+@pytest.mark.parametrize(
+    ("kind", "pv", "fields"), [("longout", "V", {}), ("calcout", "V.A", {"CALC": "A"})]
+)
+def test_a_write_finishes_just_if_its_change_is_output(rig, monkeypatch, kind, pv, fields):
+    ioc, devices = start_output(rig, monkeypatch, "target", kind, pv, OOPT="On Change", **fields)
+    ioc.put("V.MDEL", 1)  # A calcout also applies it to its output.
+    for option in "On Change", "Transition To Zero", "Transition To Non-zero":
+        ioc.put("V.OOPT", option)
+        for value in 5, 5, 6, 9, 0, 0:
+            ioc.put("HARDWARE", -1)
+            finished = False
+            with suppress(trainline.Unknown):
+                devices["D"].set("volts", value).wait()
+                finished = True
+            assert finished == (ioc.get("HARDWARE") == str(value)), (option, value)
+
+
+def test_a_change_to_a_scanned_record_finishes(rig, monkeypatch):
+    ioc, devices = start_output(
+        rig, monkeypatch, "setting", "longout", OOPT="On Change", SCAN=".1 second"
+    )
+    devices["D"].set("volts", 5).wait()
+    assert ioc.get("HARDWARE") == "5"
+
+
+def test_the_first_write_to_a_record_that_outputs_changes_finishes(rig, monkeypatch):
+    database = record("longout", "V", OOPT="On Change", OUT="HARDWARE PP")
+    database += record("ao", "HARDWARE", VAL=0)
+    ioc, _, devices = start(rig, monkeypatch, database, plain_table(v=writable("V")))
+    devices["D"].set("v", 5, timeout=60).wait()
+    assert ioc.get("HARDWARE") == "5"
+
+
+@pytest.mark.parametrize(("mode", "idle", "busy"), [("Specified", 2, 1), ("Mask", 6, 3)])
+def test_a_dfanout_must_select_a_link_that_leads_somewhere(rig, monkeypatch, mode, idle, busy):
+    ioc, devices = start_output(rig, monkeypatch, "setting", "dfanout", SELM=mode, SELN=idle)
+    with pytest.raises(trainline.Unknown, match="SELN"):
+        devices["D"].set("volts", 5).wait()
+    assert ioc.get("HARDWARE") == "0"
+    ioc.put("V.SELN", busy)
+    devices["D"].set("volts", 6).wait()
+    assert ioc.get("HARDWARE") == "6"
+
+    ioc.put("V.OUTA", "NOWHERE CA")
+    with pytest.raises(trainline.Unknown):
+        devices["D"].set("volts", 7).wait()
+
+
+def test_a_value_in_a_seq_is_output_only_when_that_is_triggered(rig, monkeypatch):
+    database = record("seq", "V", LNK0="HARDWARE PP", PINI="YES") + record("ao", "HARDWARE", VAL=0)
+    table = plain_table(
+        to=writable("V.DO0", access="target"), staged=writable("V.DO0"), go=writable("V")
+    )
+    ioc, _, devices = start(rig, monkeypatch, database, table)
+    devices.timeout = 60
+    await_value(devices["D"], "status", "")
+    with pytest.raises(trainline.Unknown, match="triggered"):
+        devices["D"].set("to", 5).wait()
+    devices["D"].set("staged", 6).wait()
+    assert ioc.get("HARDWARE") == "0"
+    devices["D"].set("go", 1).wait()
+    assert ioc.get("HARDWARE") == "6"
