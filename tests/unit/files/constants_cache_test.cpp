@@ -76,6 +76,26 @@ TEST_F(ConstantsCacheTest, AMappingOutlivesTheFolder) {
   EXPECT_TRUE(mapped->text() == piece.bytes.text());
 }
 
+TEST_F(ConstantsCacheTest, StayAsTheyWereCheckedThoughTheirFileChanges) {
+  one.put(piece);
+  const fs::path file = fs::directory_iterator(folder / "r0001")->path();
+  const auto mapped = other.find(piece.info.key, piece.info.digest);
+  flip(file, 77);
+  ASSERT_TRUE(mapped->text() == piece.bytes.text());
+  fs::resize_file(file, 0);
+  EXPECT_TRUE(mapped->text() == piece.bytes.text());
+}
+
+TEST_F(ConstantsCacheTest, AreInMemoryOnceForAllThatUseThem) {
+  one.put(piece);
+  const fs::path file = fs::directory_iterator(folder / "r0001")->path();
+  auto mapped = one.find(piece.info.key, piece.info.digest);
+  fs::remove(file);
+  EXPECT_TRUE(has(other, piece));
+  mapped.reset();
+  EXPECT_FALSE(has(other, piece));
+}
+
 TEST_F(ConstantsCacheTest, KeepsTheTwoNewestDarkRuns) {
   for (const unsigned run : {1, 4, 9}) one.put(constants(run));
   EXPECT_FALSE(has(other, constants(1)));

@@ -4,13 +4,16 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
+#include <sys/sendfile.h>
 #include <unistd.h>
 
 #include <fstream>
+#include <memory>
 #include <random>
 #include <set>
 
 #include "base/crc.h"
+#include "base/descriptor.h"
 #include "files/names.h"
 
 namespace trainline {
@@ -18,7 +21,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The digest is in the name, so a file never changes once it has it, and mappings stay true.
+constexpr const char* kMemoryName = "trainline-constants";
+constexpr int kSeals = F_SEAL_WRITE | F_SEAL_SHRINK | F_SEAL_GROW;
+
+// The digest is in the name, so no process changes a file once it has it.
 fs::path path_of(const fs::path& folder, const PieceKey& key, Digest digest) {
   return folder / run_folder_name(key.range.run) /
          fmt::format("constants{:02}-{}-{:08x}", key.part.index, digest.size, digest.crc);
@@ -26,31 +32,82 @@ fs::path path_of(const fs::path& folder, const PieceKey& key, Digest digest) {
 
 fs::path claim_of(fs::path constants) { return constants += ".claim"; }
 
-// Empty unless the file has exactly `size` bytes.
-Bytes map_file(const fs::path& path, std::size_t size) {
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) return {};
-  void* mapping = ::lseek(descriptor, 0, SEEK_END) == static_cast<off_t>(size)
-                      ? ::mmap(nullptr, size, PROT_READ, MAP_SHARED | MAP_POPULATE, descriptor, 0)
-                      : MAP_FAILED;
-  ::close(descriptor);
+// It names the descriptor by which a process has those constants in memory.
+fs::path note_of(const fs::path& constants) {
+  return constants.parent_path() / ("memory-of-" + constants.filename().string());
+}
+
+// Empty unless the memory can no longer change, and has these very bytes. They keep it open.
+Bytes map_sealed(const std::shared_ptr<Descriptor>& memory, Digest digest) {
+  const std::size_t size = digest.size;
+  const int seals = ::fcntl(memory->get(), F_GET_SEALS);
+  if (seals < 0 || (seals & kSeals) != kSeals ||
+      ::lseek(memory->get(), 0, SEEK_END) != static_cast<off_t>(size)) {
+    return {};
+  }
+  void* mapping = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE | MAP_POPULATE, memory->get(), 0);
   if (mapping == MAP_FAILED) return {};
-  return {{static_cast<std::byte*>(mapping), [size](std::byte* data) { ::munmap(data, size); }},
-          size};
+  const auto release = [size, memory](std::byte* data) { ::munmap(data, size); };
+  const Bytes bytes{{static_cast<std::byte*>(mapping), release}, size};
+  return crc32c(bytes.span()) == digest.crc ? bytes : Bytes{};
+}
+
+std::shared_ptr<Descriptor> adopt(int descriptor) {
+  return descriptor < 0 ? nullptr : std::make_shared<Descriptor>(descriptor, "open");
+}
+
+// The note may be of a process that has ended, or of another host's.
+Bytes map_noted(const fs::path& path, Digest digest) {
+  std::string noted;
+  std::ifstream(note_of(path)) >> noted;
+  std::error_code gone;
+  if (!fs::read_symlink(noted, gone).native().starts_with(fmt::format("/memfd:{}", kMemoryName))) {
+    return {};
+  }
+  const auto memory = adopt(::open(noted.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  return memory ? map_sealed(memory, digest) : Bytes{};
+}
+
+// Null unless the file has `size` bytes that can be read.
+std::shared_ptr<Descriptor> copy_to_memory(const fs::path& path, std::size_t size) {
+  const auto file = adopt(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return nullptr;
+  auto memory = adopt(::memfd_create(kMemoryName, MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!memory) return nullptr;
+  for (std::size_t left = size; left != 0;) {
+    const ssize_t sent = ::sendfile(memory->get(), file->get(), nullptr, left);
+    if (sent <= 0) return nullptr;
+    left -= static_cast<std::size_t>(sent);
+  }
+  return ::fcntl(memory->get(), F_ADD_SEALS, kSeals) == 0 ? memory : nullptr;
 }
 
 // No fsync: what a power cut spoils fails its checksum.
-bool write_file(const fs::path& path, const Bytes& bytes) {
+bool write_file(const fs::path& path, std::string_view text) {
   std::error_code error;
   fs::create_directories(path.parent_path(), error);
   const fs::path part = fs::path(path) += fmt::format(".{:08x}.part", std::random_device()());
   std::ofstream out(part, std::ios::binary);
-  out << bytes.text();
+  out << text;
   out.close();
   if (out) fs::rename(part, path, error);
   if (out && !error) return true;
   fs::remove(part, error);
   return false;
+}
+
+// The file itself is never mapped: its pages could be read from the disk again, unchecked.
+Bytes load(const fs::path& path, Digest digest) {
+  if (Bytes shared = map_noted(path, digest); !shared.empty()) return shared;
+  const auto memory = copy_to_memory(path, digest.size);
+  Bytes copy = memory ? map_sealed(memory, digest) : Bytes{};
+  if (copy.empty()) return {};
+  // Builders that start together all get here, and the first one's copy serves them all.
+  if (Bytes shared = map_noted(path, digest); !shared.empty()) return shared;
+  std::error_code unknown;
+  const fs::path process = fs::read_symlink("/proc/self", unknown);
+  write_file(note_of(path), fmt::format("/proc/{}/fd/{}", process.native(), memory->get()));
+  return copy;
 }
 
 }  // namespace
@@ -59,8 +116,7 @@ MappedConstantsCache::MappedConstantsCache(fs::path folder, Duration patience)
     : folder_(std::move(folder)), patience_(patience) {}
 
 std::optional<Bytes> MappedConstantsCache::find(const PieceKey& key, Digest digest) {
-  Bytes mapped = map_file(path_of(folder_, key, digest), digest.size);
-  if (!mapped.empty() && crc32c(mapped.span()) == digest.crc) return mapped;
+  if (Bytes loaded = load(path_of(folder_, key, digest), digest); !loaded.empty()) return loaded;
   const auto own = own_.find(key);
   if (own != own_.end() && own->second.info.digest == digest) return own->second.bytes;
   return std::nullopt;
@@ -90,7 +146,7 @@ void MappedConstantsCache::put(const Piece& constants) {
   const Digest digest = constants.info.digest;
   const fs::path path = path_of(folder_, key, digest);
   drop_old_runs(key.range.run);
-  if (!write_file(path, constants.bytes)) {
+  if (!write_file(path, constants.bytes.text())) {
     spdlog::warn("cannot write {}; this builder keeps its own copy", path.string());
     own_[key] = constants;
   }
