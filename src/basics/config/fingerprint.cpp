@@ -41,9 +41,12 @@ std::optional<HallFingerprint> HallFingerprint::parse(std::string_view text) {
 
 ExpectedHall::ExpectedHall(const Config& config, NodeId peer)
     : own_(HallFingerprint::of(config)), file_(config.file) {
+  // The peer's folder may be a mount that hangs. A listing does not enter it, as a look-up would.
+  const std::filesystem::path folder = config.node_dir(peer);
   std::error_code unreadable;
-  if (std::filesystem::exists(config.node_dir(peer), unreadable)) {
-    peer_folder_ = config.node_dir(peer);
+  for (std::filesystem::directory_iterator next(folder.parent_path(), unreadable), end;
+       !unreadable && next != end; next.increment(unreadable)) {
+    if (next->path().filename() == folder.filename()) peer_folder_ = folder;
   }
 }
 

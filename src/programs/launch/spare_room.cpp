@@ -56,9 +56,9 @@ std::uint64_t bytes_to_keep_free(const Config& config, NodeId storage) {
   };
   std::uint64_t needed = 0;
   for (const NodeId node : config.nodes()) {
+    if (node.role != Role::control && node.role != Role::device_server) continue;
     if (!same_host(config, node, storage) || disk_of(node) != disk_of(storage)) continue;
-    if (node.role == Role::control) needed += kForControlNode;
-    if (node.role == Role::device_server) needed += kForDeviceServer;
+    needed += node.role == Role::control ? kForControlNode : kForDeviceServer;
   }
   return std::min(needed, fs::space(config.node_dir(storage)).capacity / kMostKeptFreeOneIn);
 }
