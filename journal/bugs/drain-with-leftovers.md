@@ -19,3 +19,5 @@ A freed range that moves now gets no homes. Homes for its new nodes had made one
 **What the first fix broke,** as a reviewing model showed. After a move it wanted leftovers on every node, so last copies that were enough were neither served nor archived. Now only a single node's are doubted, and `fetch` tries even those.
 
 **What is left.** The catalog does not keep the arrangement that the frames had. So two nodes' leftovers can still pass for the whole of a range that has moved.
+
+A drain can also gather the leftovers of several nodes on one heir. That stays: a freed range has no homes and gets no new parity, so any heir then has more than the parity makes up for, and only the archive is promised to have those frames.

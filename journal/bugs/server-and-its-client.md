@@ -14,4 +14,4 @@
 
 **Cost.** One more number for each file in a request to keep.
 
-**Left open.** A mount that makes up its inodes or rounds times to more than a microsecond, and one whose cache still has the time from before the file was sealed. No attribute then tells such a file from a true copy. That takes a mark of its own inside each file.
+**Left open.** A mount that makes up its inodes or rounds times to more than a microsecond, and one whose cache still has the time from before the file was sealed. No attribute then tells such a file from a true copy. It was [mended later](disguised-folders.md).

@@ -578,6 +578,26 @@ void DiskArray::remove(FileKey file) {
   forget(file);
 }
 
+Shelf::Flags DiskArray::raise_flags(const std::vector<FileKey>& files) {
+  const std::vector<std::uint64_t> flags =
+      union_of<std::uint64_t>([files](Shelf& shelf) { return shelf.raise_flags(files); });
+  return {flags.begin(), flags.end()};
+}
+
+void DiskArray::lower_flags(RangeKey range) {
+  call_all(disks_, disks_.view(), [range](Shelf& shelf) {
+    shelf.lower_flags(range);
+    return true;
+  });
+}
+
+bool DiskArray::shows_any(const Flags& flags, const std::vector<FileKey>& beside) {
+  const auto shown = call_all(disks_, disks_.view(), [flags, beside](Shelf& shelf) {
+    return shelf.shows_any(flags, beside);
+  });
+  return std::ranges::count(shown | std::views::values, true) != 0;
+}
+
 void DiskArray::forget(FileKey file) {
   const Lock lock(mutex_);
   heads_.erase(file);

@@ -32,6 +32,9 @@ class DiskArray final : public LabelledShelf {
             const std::optional<FileContents>& contents) override;
   void set_visible(FileKey file, bool visible) override;
   void remove(FileKey file) override;
+  Flags raise_flags(const std::vector<FileKey>& files) override;
+  void lower_flags(RangeKey range) override;
+  bool shows_any(const Flags& flags, const std::vector<FileKey>& beside) override;
   void probe() override { home_.probe(); }
   std::uint64_t free_bytes() override;
   std::uint64_t device() override { return disks_.device(); }

@@ -321,6 +321,12 @@ void GuardedShelf::remove(FileKey file) {
   remove_folder_if_gone(file.range.run);
 }
 
+Shelf::Flags GuardedShelf::raise_flags(const std::vector<FileKey>& files) {
+  if (files.empty()) return {};
+  require_own_run(files.front().range.run);
+  return disk_.raise_flags(files);
+}
+
 // A promise is written before any catalog is served, so the label has to do.
 void GuardedShelf::replace_catalog(HallId hall, const std::string& snapshot) {
   const std::optional<DiskLabel> label = disk_.mount().label;

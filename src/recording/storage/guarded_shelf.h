@@ -77,6 +77,11 @@ class GuardedShelf final : public Shelf {
             const std::optional<FileContents>& contents) override;
   void set_visible(FileKey file, bool visible) override;
   void remove(FileKey file) override;
+  Flags raise_flags(const std::vector<FileKey>& files) override;
+  void lower_flags(RangeKey range) override { disk_.lower_flags(range); }
+  bool shows_any(const Flags& flags, const std::vector<FileKey>& beside) override {
+    return disk_.shows_any(flags, beside);
+  }
   void back_up_catalog() override { disk_.back_up_catalog(); }
   std::uint64_t free_bytes() override { return disk_.free_bytes(); }
   std::uint64_t device() override { return disk_.device(); }

@@ -498,6 +498,7 @@ void RangeRepair::finish_files() {
   if (ready.empty() && doubtful.empty()) return confirm();
   on_disk(
       [this, ready = std::move(ready), doubtful = std::move(doubtful)](Shelf& shelf) {
+        tend_flags(shelf);
         for (const auto& [file, pieces] : ready) seal(shelf, file, pieces);
         if (doubtful.empty() || !has_nothing_unread(shelf)) return;
         for (const auto& [file, pieces] : doubtful) seal(shelf, file, pieces);
@@ -577,14 +578,7 @@ void RangeRepair::verify_for_askers() {
     return asker.request.run != run_ || asker.request.version != placement_.version ||
            asker.request.epoch != placement_.epoch || std::ranges::any_of(gone_, is_asked_for);
   });
-  std::erase_if(brief_.askers, [this](const Handover::Asker& asker) {
-    if (asker.node == context_.host.self().index || !shares_a_file_with(asker.request))
-      return false;
-    result_.damage.push_back(
-        fmt::format("a link or mount shows its files of run {} in the folder of {} too. Remove it",
-                    run_number(range_.run), node_name(storage_node(asker.node))));
-    return true;
-  });
+  refuse_askers(std::bind_front(&RangeRepair::shares_a_file_with, this));
   if (brief_.askers.empty()) return withdraw();
   for (const FileShare& file : share_ | std::views::values) {
     for (const PieceInfo& piece : file.pieces) {
@@ -602,12 +596,34 @@ bool RangeRepair::shares_a_file_with(const KeepRequest& request) const {
   });
 }
 
+void RangeRepair::refuse_askers(const std::function<bool(const KeepRequest&)>& is_linked) {
+  std::erase_if(brief_.askers, [&](const Handover::Asker& asker) {
+    if (asker.node == self_ || !is_linked(asker.request)) return false;
+    result_.damage.push_back(
+        fmt::format("a link or mount shows its files of run {} in the folder of {} too. Remove it",
+                    run_number(range_.run), node_name(storage_node(asker.node))));
+    return true;
+  });
+}
+
+// They stand from before a request leaves until its promises are used.
+void RangeRepair::tend_flags(Shelf& shelf) {
+  if (extras_can_go_) shelf.lower_flags(range_);
+  const auto files = listing_.files | std::views::keys;
+  if (result_.to_ask) result_.to_ask->flags = shelf.raise_flags({files.begin(), files.end()});
+}
+
 // One step of background work.
 void RangeRepair::verify_some() {
   verifying_ = false;
   step_began_ = context_.spare.begin_step();
   on_disk(
       [this](Shelf& shelf) {
+        if (!std::exchange(has_looked_for_flags_, true)) {
+          const auto kept = share_ | std::views::keys;
+          const std::vector<FileKey> files(kept.begin(), kept.end());
+          refuse_askers([&](const KeepRequest& it) { return shelf.shows_any(it.flags, files); });
+        }
         for (std::uint64_t bytes = 0; bytes < kStepBytes && !unverified_.empty();
              unverified_.pop_front()) {
           const std::optional<Piece> piece = shelf.read(unverified_.front());
@@ -689,6 +705,7 @@ void RangeRepair::withdraw() {
   if (extras_can_go_ && is_leaving()) note_leftovers(false);
   on_disk(
       [this](Shelf& shelf) {
+        tend_flags(shelf);
         for (const auto& [file, state] : listing_.files) {
           if (share_.contains(file)) continue;
           if (extras_can_go_) {

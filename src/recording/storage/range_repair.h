@@ -128,6 +128,8 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   [[nodiscard]] NoteLoss note_of_loss() const;
   void verify_for_askers();
   [[nodiscard]] bool shares_a_file_with(const KeepRequest& request) const;
+  void refuse_askers(const std::function<bool(const KeepRequest&)>& is_linked);
+  void tend_flags(Shelf& shelf);
   void verify_some();
   void on_verified();
   void weigh_extras();
@@ -140,6 +142,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   [[nodiscard]] const Run* run() const { return context_.catalog.find(range_.run); }
 
   const Context& context_;
+  const unsigned self_ = context_.host.self().index;
   RangeKey range_;
   Handover::Brief brief_;
   Occasion occasion_;
@@ -172,6 +175,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   bool filling_ = false;
   std::deque<PieceKey> unverified_;
   bool verifying_ = false;  // It waits for the disk to have time for a step of that.
+  bool has_looked_for_flags_ = false;
   std::optional<Instant> step_began_;
   bool ended_ = false;
   Result result_;

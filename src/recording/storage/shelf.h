@@ -128,6 +128,16 @@ class Shelf : public CatalogFile {
 
   virtual void remove(FileKey file) = 0;
 
+  // A flag is an empty file with a fresh number, which lies where some files of one range really
+  // are. Whoever sees it beside its own shares that folder, whatever its mount says of the files.
+  // A range keeps its flags until they are lowered. A folder that takes no file gets none.
+  using Flags = std::set<std::uint64_t>;
+  virtual Flags raise_flags(const std::vector<FileKey>& /*files*/) { return {}; }
+  virtual void lower_flags(RangeKey /*range*/) {}
+  virtual bool shows_any(const Flags& /*flags*/, const std::vector<FileKey>& /*beside*/) {
+    return false;
+  }
+
   // Brings any spare copies of the catalog's file up to date, on the disks that have room.
   virtual void back_up_catalog() {}
 

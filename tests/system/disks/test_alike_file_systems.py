@@ -1,7 +1,9 @@
 """Folders that look like separate file systems, and are not."""
 
+import shutil
 import subprocess
 from contextlib import contextmanager
+from pathlib import Path
 
 import expect
 import pytest
@@ -11,7 +13,7 @@ from storage.test_survival import light, recorded
 
 from disks.test_shared_disks import start_on
 from trainline_check.rig.namespaces import own_mounts
-from trainline_check.rig.waiting import wait_for
+from trainline_check.rig.waiting import paths_in, wait_for
 
 
 @contextmanager
@@ -63,3 +65,41 @@ def test_no_node_gives_up_a_file_that_another_has_through_its_own_mount_of_one_s
     expect.at_rest(hall)
     assert only_copy.exists()
     expect.reads_back(hall, run)
+
+
+@pytest.mark.parametrize("keys", [{}, {"disks": list("abc")}], ids=["one disk", "several"])
+@pytest.mark.parametrize("server", ["keeper", "other"])
+def test_no_node_gives_up_a_file_that_a_mount_disguises(rig, server, keys):
+    """An overlay stands for a mount that shows a file with another device, or inode, or time."""
+    hall = rig.start(light(rig, storage=3, trains_per_file=64, hall_keys=keys))
+    run = recorded(hall)
+    expect.at_rest(hall)
+    hall.cli("down").ok()
+    file = paths_in(hall.folder, "*/storage-0/runs/r0002/*.h5")[0]
+    other = paths_in(hall.folder, "*/storage-1/runs/r0002/*.sealed")[0].parent
+    name = f"module{file.name.split('-')[2][-2:]}-S00000.sealed"
+    served = rig.stack.enter_context(mounted(rig.folder / "served", "mount", "-t", "tmpfs", "none"))
+    for layer in "lower", "upper", "work":
+        (served / layer).mkdir()
+    only_copy = Path(shutil.move(file, served / "upper" / name))
+    layers = f"lowerdir={served}/lower,upperdir={served}/upper,workdir={served}/work"
+    command = "mount", "-t", "overlay", "-o", layers, "none"
+    disguised = rig.stack.enter_context(mounted(rig.folder / "mount", *command)) / name
+    file.symlink_to(only_copy if server == "keeper" else disguised)
+    (other / name).symlink_to(disguised if server == "keeper" else only_copy)
+    hall.start()
+    expect.warning(hall, "a link or mount shows its files of run 2", "storage-1", timeout_s=30)
+    assert (other / name).exists()
+    expect.reads_back(hall, run)
+
+    # A true copy, however alike, goes. So does what was made to tell the two apart.
+    shutil.copy2(only_copy, other / "copy")
+    hall.cli("down").ok()
+    (other / "copy").replace(other / name)
+    left_by_the_stop = paths_in(other, ".handover-*")
+    hall.start()
+    wait_for("the spare to go", lambda: not (other / name).exists())
+    assert paths_in(other, ".handover-*") == left_by_the_stop
+    expect.reads_back(hall, run)
+    hall.cli("run", "delete", run.run, "--yes").ok()
+    wait_for("the run's folder to go", lambda: not other.exists())

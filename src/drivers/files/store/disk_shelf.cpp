@@ -207,6 +207,25 @@ void DiskShelf::set_visible(FileKey file, bool visible) { files_->get(file)->set
 
 void DiskShelf::remove(FileKey file) { files_->get(file)->remove(); }
 
+Shelf::Flags DiskShelf::raise_flags(const std::vector<FileKey>& files) {
+  const FolderFlags::Folders folders = real_folders_of(files);
+  return folders.empty() ? Flags{} : Flags{flags_.raise(files.front().range, folders)};
+}
+
+bool DiskShelf::shows_any(const Flags& flags, const std::vector<FileKey>& beside) {
+  const FolderFlags::Folders folders = real_folders_of(beside);
+  return std::ranges::any_of(flags, [&](auto flag) { return FolderFlags::is_in(folders, flag); });
+}
+
+FolderFlags::Folders DiskShelf::real_folders_of(const std::vector<FileKey>& files) {
+  FolderFlags::Folders folders;
+  for (const FileKey file : files) {
+    if (!has(file)) continue;
+    if (const auto path = files_->get(file)->real_path()) folders.insert(path->parent_path());
+  }
+  return folders;
+}
+
 void DiskShelf::probe() {
   const fs::path label = node_dir_ / kLabelName;
   if (stamp_of(label)) std::ignore = DiskFile(label, DiskFile::Mode::read_only).read(0, 1);

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "files/store/disk_catalog_file.h"
+#include "files/store/folder_flags.h"
 #include "files/store/hidden_limit.h"
 #include "storage/shelf.h"
 
@@ -30,6 +31,9 @@ class DiskShelf final : public LabelledShelf {
             const std::optional<FileContents>& contents) override;
   void set_visible(FileKey file, bool visible) override;
   void remove(FileKey file) override;
+  Flags raise_flags(const std::vector<FileKey>& files) override;
+  void lower_flags(RangeKey range) override { flags_.lower(range); }
+  bool shows_any(const Flags& flags, const std::vector<FileKey>& beside) override;
   void probe() override;
   std::uint64_t free_bytes() override;
   std::uint64_t device() override;
@@ -62,11 +66,14 @@ class DiskShelf final : public LabelledShelf {
  private:
   class Files;
 
+  FolderFlags::Folders real_folders_of(const std::vector<FileKey>& files);
+
   std::filesystem::path node_dir_;
   KeepPrivate keep_private_;
   std::unique_ptr<Files> files_;
   DiskCatalogFile catalog_file_{node_dir_};
   HiddenLimit limit_{node_dir_};
+  FolderFlags flags_;
 };
 
 }  // namespace trainline

@@ -211,6 +211,15 @@ std::optional<std::uint64_t> PieceFile::identity() {
   return names.empty() ? std::nullopt : identity_of(folder_ / names.front());
 }
 
+std::optional<fs::path> PieceFile::real_path() {
+  const Lock lock(mutex_);
+  const std::vector<std::string> names = find_names();
+  if (names.empty()) return std::nullopt;
+  std::error_code error;
+  fs::path real = fs::canonical(folder_ / names.front(), error);
+  return error ? std::nullopt : std::optional(std::move(real));
+}
+
 PieceFile::State PieceFile::state() const {
   if (!seal_) return State::open;
   return name_ == sealed_name(key_) ? State::sealed : State::visible;

@@ -40,6 +40,7 @@ class PieceFile {
   void remove();
   bool exists();
   std::optional<std::uint64_t> identity();
+  std::optional<std::filesystem::path> real_path();  // With no link in it.
 
   // As of the last call. What is known of an open file takes a scan to learn again.
   [[nodiscard]] bool is_open() const { return open_; }

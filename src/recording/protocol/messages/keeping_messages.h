@@ -28,6 +28,7 @@ struct KeepRequest {
   Epoch epoch{};              // Likewise.
   std::map<TrainId, Parts> trains;
   std::set<std::uint64_t> files;  // The identities of the sender's. None of them is a copy.
+  std::set<std::uint64_t> flags;  // Beside those files (Shelf::raise_flags).
 
   // A ledger block is always included.
   [[nodiscard]] bool includes(const PieceKey& key) const {
@@ -39,7 +40,7 @@ struct KeepRequest {
   }
   [[nodiscard]] bool includes(const KeepRequest& other) const {
     return run == other.run && version == other.version && epoch == other.epoch &&
-           std::ranges::includes(files, other.files) &&
+           std::ranges::includes(files, other.files) && std::ranges::includes(flags, other.flags) &&
            std::ranges::all_of(other.trains, [this](const auto& wanted) {
              const auto found = trains.find(wanted.first);
              return found != trains.end() &&
