@@ -16,7 +16,7 @@ The placement marks them by a further aim of no loss, so stored placements keep 
 
 **Cost.** Constants take half as much room again for an aim of one, and two thirds more for two. More nodes compute each module's.
 
-**Left open.** Constants of 0.5.0 and earlier, those whose spares did not fit, and any after more losses than the aim.
+**Left open.** Constants of 0.5.0 and earlier, and those whose spares did not fit, were [mended later](constants-without-spares.md).
 
 **Tried, and undone** (b537d2a6). Settled constants got one more copy for each loss of the floor, and the test passed. But a model that read it found that a copy which does not fit would hold up every drain, and that old constants would take a recording run's room.
 It did not help on two machines. And since it placed constants anew some time after a start, a folder that had just been copied was out of date: `test_a_released_hall_gains_labels…` failed for that.

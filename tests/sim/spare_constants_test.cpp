@@ -46,6 +46,60 @@ TEST_P(SpareConstants, ThatDoNotFitHoldUpNoDrain) {
   for (unsigned module = 0; module < 4; ++module) EXPECT_GE(copies(hall, module), 2);
 }
 
+TEST_P(SpareConstants, ThatDidNotFitComeOnceThereIsRoom) {
+  Hall& hall = open_with_constants();
+  const std::uint64_t capacity = hall.disks[3].capacity;
+  for (Disk& disk : hall.disks) disk.capacity = disk.used_bytes() + 100 * reserve_of(hall.config);
+  hall.disks[3].capacity = hall.disks[3].used_bytes() + reserve_of(hall.config);
+  hall.wait(2s);
+  order_drain(hall, 0);
+  await_drained(hall, 0);
+  const Placement& placement = *dark->placement(RangeKey::kConstants);
+  const std::uint32_t version = placement.version;
+  hall.wait(90s);
+  EXPECT_EQ(placement.version, version);
+  hall.disks[3].capacity = capacity;
+  until([&] { return has_spare_constants(placement.protection.value()) && placement.settled(); });
+  for (unsigned module = 0; module < 4; ++module) EXPECT_EQ(copies(hall, module), 3);
+}
+
+TEST_P(SpareConstants, GoToANodeThatWasAwayForTheDarkRun) {
+  Plan plan = small_hall();
+  plan.config.hall.storage = 3;
+  Hall& hall = open(plan);
+  const Fault fault = crash(hall, storage_node(2));
+  hall.wait(20s);
+  dark = &start({.trains = 4, .dark = true});
+  until([&] { return dark->finished(); });
+  EXPECT_EQ(copies(hall, 0), 2);
+  suffer(fault, 0s);
+  until([&] { return copies(hall, 0) == 3; });
+}
+
+TEST_P(SpareConstants, ThatAreAllAwayEndARunOnlyIfTheyStayAway) {
+  Hall& hall = open_with_constants(7);
+  hall.checker.expects_losses = true;
+  const trainline::Run& run = start(StartRequest{});
+  const auto crash_holders = [&] {
+    std::vector<Fault> faults;
+    for (unsigned node = 0; node < 7; ++node) {
+      if (!hall.disks[node].intact(constants_key(dark->id, 2))) continue;
+      faults.push_back(crash(hall, storage_node(node)));
+    }
+    return faults;
+  };
+  for (const Duration away :
+       {hall.config.recovery.patience / 2, hall.config.recovery.patience + 5s}) {
+    EXPECT_EQ(run.end_cause, EndCause::none);
+    const std::vector<Fault> faults = crash_holders();
+    hall.wait(away);
+    for (const Fault& fault : faults) fault.heal();
+    hall.wait(hall.config.recovery.patience);
+  }
+  EXPECT_EQ(run.end_cause, EndCause::constants_lost);
+  EXPECT_TRUE(reads_back(run));
+}
+
 TEST_P(SpareConstants, ThatAreAllGoneStartNoRunThoughOneOfTheirNodesIsBackEmpty) {
   Hall& hall = open_with_constants(7);
   hall.checker.expects_losses = true;

@@ -15,7 +15,7 @@ struct EndCauseText {
 };
 
 inline EndCauseText text_of(EndCause cause) {
-  constexpr std::array<EndCauseText, 6> kTexts{{
+  constexpr std::array<EndCauseText, 7> kTexts{{
       {"none", "", ""},
       {"hall_down", "interrupted", "The run was cut short because the hall went down."},
       {"stopped", "", ""},
@@ -27,6 +27,9 @@ inline EndCauseText text_of(EndCause cause) {
        "over a minute."},
       {"train_ids_stopped", "ended by a silent detector",
        "The run ended by itself because no train came from the detector for a minute."},
+      {"constants_lost", "ended by a loss of constants",
+       "The run ended by itself because no working storage node had some of its constants. Bring "
+       "their nodes back to read it. Later runs need those, or a new dark run."},
   }};
   return raw(cause) < kTexts.size()
              ? kTexts.at(raw(cause))

@@ -18,12 +18,13 @@ namespace trainline {
 
 // Why a run's last train was lowered. Stored: add only at the end.
 enum class EndCause : std::uint8_t {
-  none,          // It has not been: the run goes on, or ends as planned.
-  hall_down,     // The whole hall went down during it.
-  stopped,       // Somebody asked.
-  storage_full,  // The storage nodes had room for no more.
-  ids_jumped,    // The detector's train IDs went back, or far ahead.
-  ids_stopped,   // None came for a long time.
+  none,            // It has not been: the run goes on, or ends as planned.
+  hall_down,       // The whole hall went down during it.
+  stopped,         // Somebody asked.
+  storage_full,    // The storage nodes had room for no more.
+  ids_jumped,      // The detector's train IDs went back, or far ahead.
+  ids_stopped,     // None came for a long time.
+  constants_lost,  // Storage no longer had the constants that its trains need.
 };
 
 struct Run {

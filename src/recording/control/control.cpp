@@ -122,6 +122,7 @@ Duration Control::on_tick() {
   if (coordinates_) placer_.on_tick();
   sweeper_.on_tick(coordinates_);
   if (coordinates_) room_.on_tick();
+  constants_.on_tick(coordinates_);
   exports_.on_tick(coordinates_);
   desk_.set_newest_archived(exports_.newest_archived());
   desk_.on_tick();

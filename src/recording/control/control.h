@@ -9,6 +9,7 @@
 #include "control/placement/room_watch.h"
 #include "control/roster_desk.h"
 #include "control/runs/run_desk.h"
+#include "control/runs/stored_constants.h"
 #include "control/runs/sweeper.h"
 #include "control/streams/stream_dealer.h"
 #include "control/table/table_planner.h"
@@ -24,6 +25,7 @@ namespace trainline {
 //   Placer         which storage nodes keep each range
 //   Sweeper        the verdict on a train that nobody holds any more
 //   RoomWatch      when a run must end for lack of room
+//   ConstantsWatch when a run must end because its constants are lost
 //   ExportDesk     what is exported and freed
 //
 // Two coordinators at once do no harm. Their decisions are conditional commands, and the catalog
@@ -69,6 +71,7 @@ class Control : public Node {
   TablePlanner planner_;
   Sweeper sweeper_;
   RoomWatch room_;
+  ConstantsWatch constants_{host_, config_, view_, keeper_};
   StreamDealer streams_;
   ExportDesk exports_;
   Duty duty_ = Duty::serving;

@@ -264,7 +264,11 @@ def test_a_released_hall_gains_labels_through_a_crash_at_each_step_and_is_then_p
             wait_for("the crash", lambda: all(p.pid != hall.pids["storage-0"] for p in processes()))
         written.add(labels_in(folder))
         hall.revive("storage-0")
-        assert labels_in(folder) == 3 and verifies(hall, RUN)
+        assert labels_in(folder) == 3
+        # The released folder never had the spare copy that the hall may have given it since.
+        spare = "storage-0/runs/r0001/constants01.sealed is gone or damaged"
+        assert set(json.loads(hall.cli("verify", RUN).out)["problems"]) <= {spare}
+        wait_for("the spare copy", lambda: verifies(hall, RUN))
         assert contents(released).items() <= contents(folder).items()
         if 3 in written:
             break

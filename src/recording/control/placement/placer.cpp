@@ -34,6 +34,12 @@ constexpr std::uint64_t kBytesToSeal = 64 << 10;
 constexpr Duration kWarnAfter = 5s;
 // Nodes measure their room at different times, so one may only seem to have more than the others.
 constexpr Duration kEvenOutAfter = 3s;
+// A disk can refuse what its free bytes promise, so spares that did not fit are not retried at
+// once.
+constexpr Duration kSparesAgainAfter = 60s;
+// The part of a node's room that spares may take later. A run was admitted without them.
+constexpr double kRoomForSpares = 0.5;
+constexpr double kRoomForSparesBesideRun = 0.01;
 
 void warn_of_damage(const Catalog& catalog, std::vector<std::string>& warnings) {
   std::vector<RunId> damaged;
@@ -86,6 +92,15 @@ std::uint64_t bytes_of_constants_on(unsigned node, const Run& dark, const Placem
     }
   }
   return bytes;
+}
+
+unsigned fewest_copies(const Run& dark, const Placement& placement) {
+  const RunSettings rule = rule_of(dark, placement);
+  unsigned fewest = placement.nodes.size();
+  for (unsigned module = 0; module < rule.shape.modules; ++module) {
+    fewest = std::min(fewest, constants_holders(rule, placement.nodes, module).size());
+  }
+  return fewest;
 }
 
 }  // namespace
@@ -269,7 +284,9 @@ std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const Ru
       !is_laid_out_for(rule, run, placement)) {
     return place_on(range, run, storages.working, storages);
   }
-  return placement.settled() ? hand_back(range, run, rule, storages.imbalance) : std::nullopt;
+  if (!placement.settled()) return std::nullopt;
+  if (std::optional<Place> place = add_spares(range, run, rule, storages)) return place;
+  return hand_back(range, run, rule, storages.imbalance);
 }
 
 std::optional<Place> Placer::hand_back(RangeKey range, const Run& run, const RunSettings& rule,
@@ -326,6 +343,41 @@ Place Placer::place_on(RangeKey range, const Run& run, StorageSet nodes,
   return place;
 }
 
+// The constants in use lack them if an earlier release placed them, or room or nodes were short.
+std::optional<Place> Placer::add_spares(RangeKey range, const Run& run, const RunSettings& rule,
+                                        const Storages& storages) const {
+  const Catalog& catalog = keeper_.catalog();
+  const Placement& placement = *run.placement(range.index);
+  if (!range.is_constants() || !rule.redundancy || !placement.sealed ||
+      !placement.loss().is_nothing() || host_.now() < no_spares_until_) {
+    return std::nullopt;
+  }
+  StorageSet fit = (storages.working & storages.sound) - storages.full - storages.slow -
+                   view_.draining_storage();
+  // A move would hide from a start what the nodes have yet to find missing.
+  for (const unsigned node : fit.members()) {
+    const StorageReport& report = view_.peer(storage_node(node)).report.storage;
+    if (report.is_checking_constants || report.lacking_constants.contains(run.id)) fit.erase(node);
+  }
+  if (!(placement.nodes - fit).empty()) return std::nullopt;
+
+  Placement spared{.nodes = placement.nodes, .protection = with_spare_constants(rule).protection};
+  const Placement wider{.nodes = fit, .protection = spared.protection};
+  if (fewest_copies(run, wider) > fewest_copies(run, spared)) spared = wider;
+  if (fewest_copies(run, spared) <= fewest_copies(run, placement) ||
+      dark_in_use(catalog, run.settings.shape) != &run) {
+    return std::nullopt;
+  }
+  const double part = catalog.open_runs().empty() ? kRoomForSpares : kRoomForSparesBesideRun;
+  std::map<unsigned, double> rooms = rooms_of(config_, view_, spared.nodes);
+  for (const unsigned node : spared.nodes.members()) {
+    if (static_cast<double>(bytes_of_constants_on(node, run, spared)) > part * rooms[node]) {
+      return std::nullopt;
+    }
+  }
+  return place_on(range, run, spared.nodes, storages);
+}
+
 // Spare constants that do not fit must hold up neither a dark run, nor a repair, nor a drain.
 std::optional<Place> Placer::give_up_spares(RangeKey range, const Run& run,
                                             const Placement& placement, const Storages& storages) {
@@ -345,6 +397,7 @@ std::optional<Place> Placer::give_up_spares(RangeKey range, const Run& run,
       std::ranges::none_of((placement.nodes - placement.holding).members(), lacks_room)) {
     return std::nullopt;
   }
+  no_spares_until_ = host_.now() + kSparesAgainAfter;
   Place place{range, placement.version + 1, placement.nodes};
   place.protection = keeper_.catalog().rule_for(range).protection;
   return place;

@@ -81,6 +81,9 @@ class Placer {
   [[nodiscard]] Offers offers_of(const Run& run, StorageSet nodes, const Storages& storages) const;
   [[nodiscard]] Place place_on(RangeKey range, const Run& run, StorageSet nodes,
                                const Storages& storages) const;
+  [[nodiscard]] std::optional<Place> add_spares(RangeKey range, const Run& run,
+                                                const RunSettings& rule,
+                                                const Storages& storages) const;
   [[nodiscard]] std::optional<Place> give_up_spares(RangeKey range, const Run& run,
                                                     const Placement& placement,
                                                     const Storages& storages);
@@ -116,6 +119,7 @@ class Placer {
   bool changed_ = false;
   Instant scanned_{};
   Instant balanced_at_{};  // When it last saw no imbalance.
+  Instant no_spares_until_{};
 };
 
 }  // namespace trainline

@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <cstdint>
 #include <string>
+#include <utility>
 
 #include "catalog/damage.h"
 #include "catalog/layout.h"
 #include "catalog/margin.h"
+#include "catalog/trigger_time.h"
 
 namespace trainline {
 namespace {
@@ -16,6 +18,7 @@ namespace {
 // How long after its start a node's check is waited for. Less than a request waits, so that a long
 // check refuses no run.
 constexpr Duration kFirstCheck = 2s;
+constexpr Duration kLookEvery = 200ms;
 
 enum class Finding : std::uint8_t { not_missed, awaited, missed };
 
@@ -103,6 +106,27 @@ std::optional<Objection> loss_of_constants(const Catalog& catalog, const HallVie
       fmt::format("some of dark run {}'s constants are only on storage nodes that do "
                   "not answer or came back empty; start those with their own folders, or {}",
                   raw(dark->id), remedy_for(catalog, settings))};
+}
+
+void ConstantsWatch::on_tick(bool coordinates) {
+  const Instant now = host_.now();
+  if (now - looked_ < kLookEvery) return;
+  // A node that was paused has not seen what happened meanwhile.
+  if (now - std::exchange(looked_, now) > HallView::kGrace) missed_since_.reset();
+  const Catalog& catalog = keeper_.catalog();
+  const Run* run = catalog.open_runs().empty() ? nullptr : catalog.triggering_at(view_.hall_time());
+  // Raw frames are whole without constants. And while no train can be saved, none comes to harm.
+  if (run == nullptr || run->settings.processing == Processing::raw ||
+      !meets_floor(catalog.rule_for(run->settings), view_.working_storage()) ||
+      !loss_of_constants(catalog, view_, run->settings)) {
+    return missed_since_.reset();
+  }
+  missed_since_ = missed_since_.value_or(now);
+  const bool is_lost = !destroyed_constants(*catalog.find(run->settings.dark_run)).empty() ||
+                       now - *missed_since_ > config_.recovery.patience;
+  if (!is_lost || !coordinates || !view_.knows_the_time()) return;
+  keeper_.propose(
+      {StopRun{run->id, newest_train(*run, view_.hall_time()), EndCause::constants_lost}});
 }
 
 }  // namespace trainline

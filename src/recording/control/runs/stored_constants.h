@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "control/log/catalog_keeper.h"
 #include "control/runs/admission.h"
 
 namespace trainline {
@@ -10,5 +11,23 @@ namespace trainline {
 // a run could never be turned back into raw values.
 std::optional<Objection> loss_of_constants(const Catalog& catalog, const HallView& view,
                                            const RunSettings& settings);
+
+// Ends a run whose trains would go on being saved although its constants are lost. Their nodes may
+// only be away, so it first waits for them as long as for any train.
+class ConstantsWatch {
+ public:
+  ConstantsWatch(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper)
+      : host_(host), config_(config), view_(view), keeper_(keeper) {}
+
+  void on_tick(bool coordinates);
+
+ private:
+  Host& host_;
+  const Config& config_;
+  const HallView& view_;
+  CatalogKeeper& keeper_;
+  Instant looked_{};
+  std::optional<Instant> missed_since_;
+};
 
 }  // namespace trainline

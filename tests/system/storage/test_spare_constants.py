@@ -1,0 +1,75 @@
+"""A run depends on its constants, so those get every copy that its trains count on."""
+
+import shutil
+
+import expect
+import pytest
+from membership.test_maintenance import await_trains
+from membership.test_membership import edit
+from stored_halls import ARCHIVES, spec_in
+
+from storage.test_declared_survival import declared, destroy, losses_survived
+from storage.test_survival import light, on, recorded
+from storage.test_unsettled_shares import holders_of_constants
+from trainline_check.rig import faults
+from trainline_check.rig.waiting import paths_in, wait_for
+
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.4.0", "0.5.0"])
+def test_constants_of_an_earlier_release_gain_their_spares(rig, version):
+    shutil.unpack_archive(ARCHIVES / f"{version}.tar.xz", folder := rig.folder / "hall")
+
+    def copies():
+        return len(paths_in(folder, "data/*/runs/r0001/constants*.sealed"))
+
+    assert copies() == 2 * 2
+    hall = rig.start(spec_in(folder), dark=False)
+    wait_for("a third copy of each module's", lambda: copies() == 2 * 3, 30)
+    expect.at_rest(hall)
+    hall.cli("verify", 1).ok()
+    expect.flawless(hall, hall.record("--trains", 5))
+
+
+def test_a_run_ends_once_all_copies_of_its_constants_are_gone(rig):
+    hall = rig.start(light(rig, storage=7, extra_toml="[recovery]\npatience_s = 5\n"))
+    expect.at_rest(hall)
+    await_trains(run := hall.record())
+    holders = holders_of_constants(hall, 1)
+    faults.kill(hall, *holders)
+
+    def end_cause():
+        return hall.cli("run", "show", run.run).one().get("end_cause") == "constants_lost"
+
+    wait_for("the run to end", end_cause, 40)
+    hall.revive(*holders)
+    run.wait()
+    expect.reads_back(hall, run)
+
+
+def test_constants_are_raised_to_survive_the_loss_of_all_nodes_that_had_them(rig):
+    hall = rig.start(light(rig, modules=1, storage=7))
+    run = recorded(hall, 5)
+    expect.at_rest(hall)
+    holders = holders_of_constants(hall, 1)
+    assert len(holders) == 3
+    edit(rig, hall, hall_keys=declared("survive", 3, "node"))
+    hall.cli("reload").ok()
+    wait_for("the claim", lambda: losses_survived(hall, "node") == 3)
+    destroy(hall, *holders)
+    expect.reads_back(hall, run)
+
+
+def test_constants_that_lie_in_one_rack_are_raised_to_survive_it(rig):
+    keys = declared("survive", 1, "machine")
+    hall = rig.start(light(rig, modules=1, hall_keys=keys, **on(*range(6))))
+    run = recorded(hall, 5)
+    expect.at_rest(hall)
+    holders = holders_of_constants(hall, 1)
+    first = [hall.spec.hosts[node] for node in holders]
+    second = [host for host in hall.spec.hosts.values() if host not in first]
+    racks = f"[racks]\na = {first}\nb = {second}\n"
+    edit(rig, hall, hall_keys=declared("survive", 1, "rack"), extra_toml=racks)
+    hall.cli("reload").ok()
+    wait_for("the claim", lambda: losses_survived(hall, "rack") == 1)
+    destroy(hall, *holders)
+    expect.reads_back(hall, run)
