@@ -48,7 +48,7 @@ TEST_P(SpareConstants, ThatDoNotFitHoldUpNoDrain) {
 
 TEST_P(SpareConstants, ThatDidNotFitComeOnceThereIsRoom) {
   Hall& hall = open_with_constants();
-  const std::uint64_t capacity = hall.disks[3].capacity;
+  const auto capacity = hall.disks[3].capacity;
   for (Disk& disk : hall.disks) disk.capacity = disk.used_bytes() + 100 * reserve_of(hall.config);
   hall.disks[3].capacity = hall.disks[3].used_bytes() + reserve_of(hall.config);
   hall.wait(2s);
