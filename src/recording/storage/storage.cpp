@@ -18,6 +18,7 @@ constexpr Duration kWarnAfterFailure = 30s;
 constexpr Duration kFailureRecursWithin = 12s;  // If it is what holds a repair pass up.
 constexpr Duration kMeasureEvery = 500ms;
 constexpr Duration kProbeEvery = 5s;
+constexpr Duration kLongestProbe = 15s;  // It may have to wait for long reads.
 // At high train rates an fsync costs more than the piece that it is for. So pieces linger, if that
 // lets at least this many trains share one.
 constexpr Duration kLinger = 30ms;
@@ -252,7 +253,7 @@ void Storage::describe(nlohmann::json& status) {
   if (const std::string& failure = guard_.copy().failure(); !failure.empty()) {
     warnings.push_back("it cannot keep its copy of the catalog: " + failure);
   }
-  if (disk_hangs()) warnings.emplace_back("its disk does not finish its writes");
+  if (disk_hangs()) warnings.emplace_back("its disk does not finish its reads or writes");
   const std::optional<Limp> limping = limp();
   if (limping) {
     warnings.push_back(fmt::format("it cannot take its share, because of a {}, so others take more",
@@ -427,6 +428,7 @@ void Storage::probe_disk() {
   const bool in_doubt = is_unreadable_ || store_.since_failure() < kStalledAfter;
   if (!probed_ || host_.now() - *probed_ < (in_doubt ? kMeasureEvery : kProbeEvery)) return;
   probed_.reset();
+  probe_began_ = host_.now();
   host_.offload(
       Host::Pool::read, [disk = &disk_] { disk->probe(); },
       [this](const std::exception_ptr& error) {
@@ -506,8 +508,10 @@ std::optional<Limp> Storage::limp() const {
 }
 
 // After a run's last train, a repair may hang in a read, and the mark is then the only write.
+// Between runs there is only the probe.
 bool Storage::disk_hangs() const {
-  return std::max(store_.backlog(), guard_.backlog()) > kStalledAfter;
+  return std::max(store_.backlog(), guard_.backlog()) > kStalledAfter ||
+         (!probed_ && host_.now() - probe_began_ > kLongestProbe);
 }
 
 // Writes to a full disk fail too, but the node still serves and deletes, and keeps its placements.

@@ -88,6 +88,7 @@ class Storage : public Node {
   Salvage salvage_;
   bool is_unreadable_ = false;                 // Its disk failed the last probe.
   std::optional<Instant> probed_ = Instant{};  // None while it is being probed.
+  Instant probe_began_{};
   Instant full_at_{};
   std::set<NodeId> senders_;  // Linked builders, and clients, which may supply a source.
   bool told_full_ = false;
