@@ -14,6 +14,8 @@ The coordinator also applies a start's check to the run that is recording, and e
 
 **Rejected.** To end the run at once. Three nodes that restart together would then cost the beam time, and their trains are whole once they are back.
 
+**What failed.** A node that had been away first got its spares the moment that it was back, and `ConstantsDoNotWaitForANodeThatReturnsWhileTheyAreMade` failed. It must now have been up for 15 s.
+
 **Cost.** `end_cause` has a new value, which is stored. Folders of an upgraded hall change just after its first start.
 
 **Left open.** After more losses than the aim, trains are saved while their constants are below the floor, and for `patience_s` while they have no copy. Builders have the constants in memory, but cannot give them back to storage.

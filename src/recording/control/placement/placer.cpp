@@ -354,10 +354,14 @@ std::optional<Place> Placer::add_spares(RangeKey range, const Run& run, const Ru
   }
   StorageSet fit = (storages.working & storages.sound) - storages.full - storages.slow -
                    view_.draining_storage();
-  // A move would hide from a start what the nodes have yet to find missing.
   for (const unsigned node : fit.members()) {
-    const StorageReport& report = view_.peer(storage_node(node)).report.storage;
+    const HallView::Peer& peer = view_.peer(storage_node(node));
+    // A move would hide from a start what the nodes have yet to find missing.
+    const StorageReport& report = peer.report.storage;
     if (report.is_checking_constants || report.lacking_constants.contains(run.id)) fit.erase(node);
+    // One that has only just come back may be slow, or leave again.
+    const bool is_new = !placement.nodes.contains(node);
+    if (is_new && host_.now() - peer.came_up < kWidenAfter) fit.erase(node);
   }
   if (!(placement.nodes - fit).empty()) return std::nullopt;
 
