@@ -8,12 +8,14 @@ A new driver was given its settings anew, but the readings stayed as the last on
 
 ## Fix
 
-They go back to their initial values, as at a restart. One that the device has ever remembered keeps its last value.
+They are unknown again, as at a restart. One that the device has ever remembered keeps its last value, and so does one that declares an initial value.
+
+The first attempt gave those their initial value. A model that reviewed it had an oven at 400 K, declared with 293 as in the manual, and a run stored 293 as known after a `reset`.
 
 ## Test
 
 `test_a_reset_revives_no_reading_that_was_not_remembered`.
 
-## Cost
+## What is left
 
-A driver that counts on from a reading must `remember` it to find it after a `reset`.
+A reading with an initial value is known before its driver has published it. Making it unknown would break a driver that goes on from it, as the manual's heater does.

@@ -52,32 +52,32 @@ def trip(supply):
 def test_a_reset_revives_no_reading_that_was_not_remembered(rig):
     class Gauge(trainline.Driver):
         pressure = trainline.Property(float, alarm=(0, 1))
-        samples = trainline.Property(0)
-        hours = trainline.Property(0)
+        volts = trainline.Property(0)
+        hours = trainline.Property(int)
 
         @trainline.command
         def measure(self):
-            self.pressure, self.samples, self.hours = 5, 1, 7
+            self.pressure, self.volts, self.hours = 5, 24, 7
             self.remember("hours")
 
         @trainline.command
         def fail(self):
             raise OSError("the cable is out")
 
-    def assert_begins_afresh():
+    def assert_begins_afresh(volts):
         with pytest.raises(trainline.Unknown, match="the cable is out"):
             gauge.fail()
         gauge.reset().wait()
-        assert (gauge.pressure, gauge.samples, gauge.hours, gauge.alarm) == (None, 0, 7, "none")
+        assert (gauge.pressure, gauge.volts, gauge.hours, gauge.alarm) == (None, volts, 7, "none")
 
     hall, devices = device_halls.start(rig, table("G", "Gauge"), modules=1)
     devices.timeout = 60
     gauge = devices["G"]
     with trainline.Server(hall.cli.config, "lab", Gauge):
         gauge.measure().wait()
-        assert_begins_afresh()
+        assert_begins_afresh(volts=24)  # Its first value would pass for a new reading.
     with trainline.Server(hall.cli.config, "lab", Gauge):
-        assert_begins_afresh()
+        assert_begins_afresh(volts=0)
 
 
 def test_a_reset_gives_a_tripped_supply_the_value_that_was_set(lab):

@@ -288,11 +288,12 @@ std::map<std::uint32_t, Value> KeptValues::for_new_driver() {
     entry.setting.on_new_driver();
     values.emplace(property, entry.setting.record().value);
   }
-  // What an earlier driver has read may be of any age.
+  // What an earlier driver has read may be of any age. A first value would be no truer.
   for (std::uint32_t property = 0; property < group_.find(Common::state); ++property) {
     const Property& declared = group_.properties()[property];
-    if (declared.access == Access::read_only && !remembered_.contains(property)) {
-      values.emplace(property, declared.initial);
+    if (declared.access == Access::read_only && type_of(declared.initial) == Type::unknown &&
+        !remembered_.contains(property)) {
+      values.emplace(property, Value{});
     }
   }
   return values;

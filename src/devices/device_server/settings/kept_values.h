@@ -54,7 +54,7 @@ class KeptValues {
   [[nodiscard]] std::string objection_to_first(std::uint32_t property, const Value& value) const;
   // Ends the doubt. False if the driver is to start without the value, which only its setter gets.
   bool settle_first(std::uint32_t property, const Value& value);
-  // What a new driver starts with, by property. Targets and remembered readings stay as they are.
+  // What a new driver starts with, by property. The others stay as they are.
   std::map<std::uint32_t, Value> for_new_driver();
 
  private:
