@@ -15,7 +15,6 @@ from bluesky.utils import FailedStatus, RunEngineInterrupted
 from device_halls import MOTOR, OTHER_MOTOR, SERVERS, VALVE, await_value, plugged, trainline
 from extra_data import RunDirectory
 from extra_data.components import AGIPD1M
-from extra_data.validation import RunValidator
 
 from trainline_check.rig import faults
 from trainline_check.rig.preloads import WrongClock
@@ -24,7 +23,9 @@ LEDGER = "HLS_DAQ/LEDGER/0:output"
 
 
 def open_run(run, folder):
-    RunValidator(str(run.fetch(folder))).validate()
+    # The validator forks, and a child that is forked beside a polling driver can hang in Python.
+    argv = [sys.executable, "-m", "extra_data.validation", run.fetch(folder)]
+    subprocess.run(argv, check=True)
     return RunDirectory(folder)
 
 
