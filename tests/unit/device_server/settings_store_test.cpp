@@ -66,6 +66,21 @@ TEST_F(SettingsOnDisk, TakesWhatAnEarlierReleaseWroteSinceForNoDamage) {
   EXPECT_EQ(SettingsStore(file()).load().at("a").at("x"), Value("2"));
 }
 
+// With any other sum, every server would take what 0.6.0 stored for damaged.
+TEST_F(SettingsOnDisk, StoresTheChecksumThatReleasesHaveStored) {
+  {
+    SettingsStore store(file());
+    set(store, 1);
+    store.sync();
+  }
+  std::int64_t sum = 0;
+  Database(file(), 1, "").run("SELECT sum FROM checksum", {}, [&](const Database::Row& row) {
+    sum = row.integer(0);
+    return false;
+  });
+  EXPECT_EQ(sum, 0xe788213);  // The CRC-32C of ax"1".
+}
+
 TEST_F(SettingsOnDisk, IgnoresAnOldBacklogThatAPowerCutBringsBack) {
   {
     SettingsStore store(file());
