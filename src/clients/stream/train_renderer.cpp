@@ -29,7 +29,7 @@ void TrainRenderer::render(const std::vector<Bytes>& pieces, const FrameSelectio
   std::call_once(made_, [this] {
     for (unsigned module = 0; module < constants_.size(); ++module) {
       calibrators_.emplace_back(dark_shape_, module, constants_[module].bytes, settings_.processing,
-                                settings_.conversion);
+                                settings_.conversion, !settings_.notes_unstated);
     }
   });
   const auto any = std::ranges::find_if_not(pieces, &Bytes::empty);

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 import science
 from agipd_scenes import CELLS, MODULES, SIDE, STAGE, THRESHOLDS, TRAIN, Agipd, planes
+from device_halls import trainline
 from gain_stages import PEDESTALS
 
 FIRST_SEED, END_SEED = map(int, os.environ.get("CONSTANTS_SEEDS", "0:2").split(":"))
@@ -71,6 +72,24 @@ def test_a_dark_run_that_was_not_held_in_its_stage_is_not_used(rig):
     agipd.take(pedestal=planes(PEDESTALS["agipd"]), threshold=planes(THRESHOLDS)).ok()
     assert not agipd.dark(2, held_in=0)["in_use"]
     assert agipd.known().all()
+
+
+def test_a_dark_run_of_stage_2_is_judged_by_stage_0_alone(rig):
+    agipd = Agipd(rig)
+    agipd.dark(0)
+    assert "not held in it" in agipd.dark(2, held_in=0)["why_unused"]
+    for stage in (1, 2):
+        assert agipd.dark(stage)["in_use"]
+    assert agipd.known().all()
+
+
+def test_a_dark_run_that_renews_constants_has_no_calibrated_frames(rig):
+    agipd = Agipd(rig)
+    agipd.dark(0)
+    agipd.cli("fetch", agipd.dark(1)["dark_run"], rig.folder / "dark").ok()
+    run = trainline.open_run(rig.folder / "dark")
+    with pytest.raises(ValueError, match="recorded without constants"):
+        run.frames(run.trains[0], calibrated=True)
 
 
 def test_later_stages_that_lie_close_cost_no_count_of_the_first(rig):

@@ -165,7 +165,8 @@ class Fetch {
     if (!selection.as_photons) return true;
     for (const auto& [module, constants] : context_.constants) {
       context_.calibrators[module] = std::make_shared<const Calibrator>(
-          settings.shape, module, constants, settings.processing, context_.settings().conversion);
+          settings.shape, module, constants, settings.processing, context_.settings().conversion,
+          !settings.notes_unstated);
     }
     return true;
   }

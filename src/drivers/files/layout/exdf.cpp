@@ -92,6 +92,9 @@ void write_attributes(hid_t root, const FileContents& contents) {
     hdf5::set_attribute(root, "ceiling_adu", ceiling);
   }
   if (run.gains_misfit) hdf5::set_attribute(root, "gains_misfit", 1U);
+  if (run.shape.planes() == 2 && run.notes_unstated) {
+    hdf5::set_attribute(root, "checks_thresholds", 1U);
+  }
   if (run.has_frame_notes()) hdf5::set_attribute(root, "also_keep", run.audited_percent());
 }
 

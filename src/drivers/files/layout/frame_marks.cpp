@@ -70,7 +70,7 @@ FrameMarks::FrameMarks(RunSettings settings, Bytes constants)
   if (stored_.stages() == 1 || constants_.empty()) return;
   // The module's number matters only to regions.
   calibrator_ = std::make_shared<Calibrator>(stored_, 0, constants_, settings_.processing,
-                                             settings_.conversion);
+                                             settings_.conversion, !settings_.notes_unstated);
 }
 
 void FrameMarks::add(const Piece& piece, const ClippedFrames& clipped) {

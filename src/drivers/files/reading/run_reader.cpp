@@ -58,8 +58,11 @@ void RunReader::learn_settings(unsigned module, const FileSum& sum) {
   planes_ = extent.size() == 3 ? 1 : extent[1];
   rows_ = extent[extent.size() - 2];
   cols_ = extent.back();
-  has_constants_ = hdf5::number_attribute(file, "dark_run") != 0;
+  // A dark run names the constants that it renews, but has none.
+  has_constants_ =
+      hdf5::number_attribute(file, "dark_run") != 0 && hdf5::number_attribute(file, "is_dark") == 0;
   gains_misfit_ = H5Aexists(file, "gains_misfit") != 0;
+  checks_thresholds_ = H5Aexists(file, "checks_thresholds") != 0;
   conversion_.adu_per_photon = hdf5::number_attribute(file, "adu_per_photon");
   if (hdf5::checked(H5Aexists(file, "nominal_adu_per_photon")) != 0) {
     conversion_.nominal_adu_per_photon = hdf5::number_attribute(file, "nominal_adu_per_photon");
@@ -164,7 +167,8 @@ const Calibrator& RunReader::calibrator(unsigned module, const fs::path& file) {
                              " are of another detector");
   }
   const Bytes constants = read_constants(index_.folder, shape, module, crc);
-  return calibrators_.try_emplace(module, shape, module, constants, processing_, conversion_)
+  return calibrators_
+      .try_emplace(module, shape, module, constants, processing_, conversion_, !checks_thresholds_)
       .first->second;
 }
 

@@ -69,6 +69,7 @@ class RunReader {
   Conversion conversion_;
   bool has_constants_ = false;
   bool gains_misfit_ = false;
+  bool checks_thresholds_ = false;
   std::size_t planes_ = 1;
   std::size_t rows_ = 0;
   std::size_t cols_ = 0;

@@ -12,6 +12,7 @@
 #include "processing/calibration/light_sums.h"
 #include "processing/calibration/narrow_values.h"
 #include "processing/calibration/stage_correction.h"
+#include "processing/calibration/thresholds.h"
 
 // The loops are plain C++ that the compiler vectorises, once for each path. Their sums are of
 // integers, and no multiply is fused with an add, so the vector width changes no result.
@@ -298,7 +299,8 @@ FrameSums correct_portably(const Task& task) { return FrameCorrection(task).run(
 }  // namespace
 
 Corrector::Corrector(const Shape& shape, unsigned module, Bytes constants, Processing stored,
-                     const Conversion& conversion, const Tuning& tuning, SimdPath path)
+                     const Conversion& conversion, const Tuning& tuning, SimdPath path,
+                     OldThresholds old_thresholds)
     : plan_{.shape = shape,
             .constants = std::move(constants),
             .stored = stored,
@@ -308,7 +310,8 @@ Corrector::Corrector(const Shape& shape, unsigned module, Bytes constants, Proce
             .photons_per_adu = static_cast<float>(1 / conversion.adu_per_photon),
             .regions = tuning.regions,
             .lit_photons = static_cast<float>(tuning.lit_photons)},
-      path_(path) {
+      path_(path),
+      old_thresholds_(old_thresholds) {
   check(plan_.regions.size() <= Tuning::kMostRegions, "a tuning has few regions");
   plan_.exposure = exposure_in(shape, plan_.constants);
   plan_.stage_maps = stage_maps_in(shape, plan_.constants);
@@ -327,8 +330,10 @@ Corrector::Corrector(const Shape& shape, unsigned module, Bytes constants, Proce
 }
 
 bool Corrector::fits(unsigned cell, GainMode mode) const {
-  return plan_.stage_maps ? plan_.stage_maps->for_frame(plan_.shape, cell, mode) != nullptr
-                          : exposures_fit(plan_.exposure, mode.exposure);
+  if (!plan_.stage_maps) return exposures_fit(plan_.exposure, mode.exposure);
+  return plan_.stage_maps->for_frame(plan_.shape, cell, mode) != nullptr &&
+         (old_thresholds_ == OldThresholds::as_they_are ||
+          !has_baseless_thresholds(*plan_.stage_maps, cell));
 }
 
 FrameSums Corrector::unmeasured() const {

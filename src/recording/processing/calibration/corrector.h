@@ -27,13 +27,17 @@ struct FrameSums {
   bool operator==(const FrameSums&) const = default;
 };
 
+// Of thresholds that an earlier release measured. Its own runs take them as they are.
+enum class OldThresholds : std::uint8_t { checked, as_they_are };
+
 // Corrects and measures one module's frames (docs/guide/processing.md has the arithmetic). It works
 // on one row of chips at a time, which stays in L1 cache. Every path gives the same results.
 class Corrector {
  public:
   // `stored` decides which values are too large.
   Corrector(const Shape& shape, unsigned module, Bytes constants, Processing stored,
-            const Conversion& conversion, const Tuning& tuning, SimdPath path = best_simd_path());
+            const Conversion& conversion, const Tuning& tuning, SimdPath path = best_simd_path(),
+            OldThresholds old_thresholds = OldThresholds::checked);
 
   // The frame may have any alignment. `corrected` (ADU, or kMaskedPixel) and `photons` (counts, or
   // kUnknownCount) are each filled, unless they are empty. `position` is the frame's in a full
@@ -75,6 +79,7 @@ class Corrector {
   Plan plan_;
   std::vector<std::uint32_t> bad_pixels_;  // Of constants without stage maps.
   SimdPath path_;
+  OldThresholds old_thresholds_;
 };
 
 }  // namespace trainline

@@ -190,7 +190,7 @@ class Renewal {
 
   // An AGIPD's frames do not tell their stage, so their gain signal must bear out the user's word.
   void judge_levels(unsigned cell, unsigned stage, const Sums& sums, bool renews) {
-    const bool is_first = !made_.level_origin.at(cell, stage).front().is_measured;
+    const bool is_first = !made_.level_origin.at(cell, stage).front().is_trusted;
     const std::vector<std::uint8_t> before = told_stages(cell);
     const bool has_switched = take_levels(cell, stage, sums);
     const std::vector<std::uint8_t> after = told_stages(cell);
@@ -245,11 +245,7 @@ class Renewal {
         part.stage = below;
         part.first_cell = part.last_cell = cell;
         measure_thresholds(made_, cell, below);
-        // Levels under half the least step apart are of one stage.
-        has_switched &= !holds_for_most([&](std::size_t i) {
-          return made_.level.at(cell, below + 1)[i] - made_.level.at(cell, below)[i] <
-                 least_step_for(sums.signal_noise(i) / 2);
-        });
+        has_switched &= !fails_to_rise(cell, below, below + 1, sums);
       } else if (made_.knows_threshold(cell, below)) {
         has_switched &= !holds_for_most([&](std::size_t i) {
           return threshold[i] != kBadThreshold && (level[i] > threshold[i]) != (stage > below);
@@ -260,7 +256,23 @@ class Renewal {
         });
       }
     }
+    // With no thresholds between them, the outer stages can still be compared.
+    if (stage != 1 && !made_.knows_threshold(cell, 0) && !made_.knows_threshold(cell, 1)) {
+      has_switched &= !fails_to_rise(cell, 0, 2, sums);
+    }
     return has_switched;
+  }
+
+  // Levels under half the least step apart are of one stage.
+  [[nodiscard]] bool fails_to_rise(unsigned cell, unsigned from, unsigned to,
+                                   const Sums& sums) const {
+    const auto is_trusted = [&](unsigned stage) {
+      return made_.level_origin.at(cell, stage).front().is_trusted;
+    };
+    return is_trusted(from) && is_trusted(to) && holds_for_most([&](std::size_t i) {
+             return made_.level.at(cell, to)[i] - made_.level.at(cell, from)[i] <
+                    least_step_for(sums.signal_noise(i) / 2);
+           });
   }
 
   void set_offsets(unsigned position, unsigned cell) {

@@ -98,11 +98,11 @@ bool has_thresholds(std::span<const std::uint16_t> plane);
 
 // Of one cell's levels in one stage. Stored as it is.
 struct LevelOrigin {
-  bool is_measured = false;
+  bool is_trusted = false;      // A dark run measured them, and later ones are judged by them.
   bool gave_pedestals = false;  // Those in use are from the same frames.
   bool is_superseded = false;   // Thresholds were imported since, so these make none.
 
-  static LevelOrigin of_dark_run() { return {.is_measured = true, .gave_pedestals = true}; }
+  static LevelOrigin of_dark_run() { return {.is_trusted = true, .gave_pedestals = true}; }
 };
 
 template <template <class> class Array>

@@ -14,8 +14,30 @@ std::uint16_t no_threshold_above(unsigned below) {
   return below == 0 ? kBadThreshold : kNoThreshold;
 }
 
-int step_above(const StageConstants& constants, unsigned cell, unsigned below, std::size_t pixel) {
+int step_above(const auto& constants, unsigned cell, unsigned below, std::size_t pixel) {
   return constants.level.at(cell, below + 1)[pixel] - constants.level.at(cell, below)[pixel];
+}
+
+// Releases up to 0.4.0 put a threshold between any two levels.
+bool is_baseless(const auto& constants, unsigned cell, unsigned below, std::size_t pixel) {
+  return constants.threshold.at(cell, below)[pixel] != no_threshold_above(below) &&
+         step_above(constants, cell, below, pixel) < least_step_for(0);
+}
+
+// For most pixels, from each stage that has levels to the next that has.
+bool levels_rise(const StageConstants& constants, unsigned cell) {
+  std::span<const std::uint16_t> lower;
+  for (unsigned stage = 0; stage < constants.level.planes; ++stage) {
+    const std::span upper = constants.level.at(cell, stage);
+    if (upper.front() == 0) continue;
+    std::size_t flat = 0;
+    for (std::size_t i = 0; i < lower.size(); ++i) {
+      flat += upper[i] - lower[i] < least_step_for(0) ? 1 : 0;
+    }
+    if (2 * flat > upper.size()) return false;
+    lower = upper;
+  }
+  return true;
 }
 
 std::vector<std::uint16_t> without_refuted(const StageConstants& constants, unsigned cell,
@@ -110,17 +132,39 @@ void recover_level_origins(StageConstants& constants) {
     }
     for (unsigned below = 0; below < 2; ++below) {
       if (constants.threshold_origin(cell, below) != ThresholdOrigin::measured) continue;
-      // Either stage may have been the noisy one, so both must be measured again.
+      const std::span threshold = constants.threshold.at(cell, below);
       for (std::size_t i = 0; i < level.pixels; ++i) {
-        if (constants.threshold.at(cell, below)[i] != no_threshold_above(below) ||
-            !are_apart(constants, cell, below, i)) {
-          continue;
+        if (is_baseless(constants, cell, below, i)) {
+          threshold[i] = no_threshold_above(below);
+        } else if (threshold[i] == no_threshold_above(below) &&
+                   are_apart(constants, cell, below, i)) {
+          // Either stage may have been the noisy one, so both must be measured again.
+          constants.least_step.at(cell, below)[i] = UINT16_MAX;
+          constants.least_step.at(cell, below + 1)[i] = UINT16_MAX;
         }
-        constants.least_step.at(cell, below)[i] = UINT16_MAX;
-        constants.least_step.at(cell, below + 1)[i] = UINT16_MAX;
       }
     }
+    if (levels_rise(constants, cell)) continue;
+    // Any of the dark runs may have been the one that was not held.
+    for (unsigned stage = 0; stage < level.planes; ++stage) {
+      constants.level_origin.at(cell, stage).front().is_trusted = false;
+    }
   }
+}
+
+bool has_baseless_thresholds(const StageMaps& maps, unsigned cell) {
+  if (maps.level_origin.cells != 0) return false;
+  // A sample settles it. Its step takes it across the columns as well.
+  constexpr std::size_t kSampledPixels = 61;
+  const std::size_t pixels = maps.level.pixels, step = (pixels / kSampledPixels) | 1U;
+  return std::ranges::any_of(std::array{0U, 1U}, [&](unsigned below) {
+    if (maps.threshold_origin(cell, below) != ThresholdOrigin::measured) return false;
+    std::size_t sampled = 0, baseless = 0;
+    for (std::size_t i = 0; i < pixels; i += step, ++sampled) {
+      baseless += is_baseless(maps, cell, below, i) ? 1 : 0;
+    }
+    return 2 * baseless > sampled;
+  });
 }
 
 }  // namespace trainline

@@ -26,5 +26,8 @@ std::vector<std::uint16_t> thresholds_in_force(const StageConstants& constants, 
 void supersede_levels(StageConstants& constants, unsigned cell);
 // For constants of releases up to 0.5.0, which kept only the levels and the verdicts.
 void recover_level_origins(StageConstants& constants);
+// Whether most of a cell's thresholds are from dark runs that were not held in their stages. Only
+// constants of releases up to 0.4.0 have such, and only until they are renewed.
+bool has_baseless_thresholds(const StageMaps& maps, unsigned cell);
 
 }  // namespace trainline

@@ -25,11 +25,13 @@ std::vector<std::span<const std::byte>> chunks_in(const Bytes& piece,
 }
 
 Calibrator::Calibrator(const Shape& shape, unsigned module, const Bytes& constants,
-                       Processing stored, const Conversion& conversion)
+                       Processing stored, const Conversion& conversion, bool is_old_run)
     : shape_(shape),
       constants_(constants),
       stored_(stored),
-      corrector_(shape, module, constants, Processing::photons, conversion, Tuning{}),
+      corrector_(shape, module, constants, Processing::photons, conversion, Tuning{},
+                 best_simd_path(),
+                 is_old_run ? OldThresholds::as_they_are : OldThresholds::checked),
       plain_(std::async(std::launch::deferred, plain_differences, shape, constants,
                         conversion.ceiling_adu)) {
   const std::span mask = pixel_maps_in(shape, constants).mask;

@@ -17,8 +17,9 @@ std::vector<std::span<const std::byte>> chunks_in(const Bytes& piece,
 // Turns one module's stored frames into photons, with the builders' own corrector. Thread-safe.
 class Calibrator {
  public:
+  // An old run is one of 0.5.0 or earlier.
   Calibrator(const Shape& shape, unsigned module, const Bytes& constants, Processing stored,
-             const Conversion& conversion);
+             const Conversion& conversion, bool is_old_run = false);
 
   // As Corrector::render. Counts that were stored stay as they are, with NaN if they are unknown.
   void render(Planes frame, const Chunk& chunk, std::span<float> photons) const;
