@@ -15,5 +15,6 @@
 **Wrong guesses.** Measuring the old thresholds again is not enough: the bad levels still refuse the good dark runs, and builders use constants without decoding them. Forgetting the levels would take a dead cell's thresholds off the list, and refuse `photons` runs with sound constants. Doubting levels only beside a measured threshold missed those of 0.5.0 with an unheld stage 2 and no stage 1, which then refused two good dark runs.
 
 **What is left.** The catalog does not know the levels, so a `photons` run with such constants is not refused. Single pixels that did not switch under 0.4.0 are masked only from the first renewal on.
+A model that reviewed the fix saw two more costs. If only stages 1 and 2 lie close, stage 0 loses its counts too, though they were right. And the synthetic AGIPD cannot be held in a later stage, so only `constants use`, with a dark run from before the unheld ones, brings its counts back.
 
 **Cost.** One attribute. With old constants, 61 pixels of each frame's cell are looked at.
