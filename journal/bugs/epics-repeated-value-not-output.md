@@ -9,12 +9,18 @@ A model that tested the clients found these on a real IOC. [An earlier fix](epic
 | A target in `seq.DO0` finished | It counted as a parameter, but writing it does not process the record | It is unknown |
 
 A write that Transition To Non-zero lets out was unknown, and now finishes.
-The tests are the last six in `test_epics_outputs.py`. One compares the outcome with the hardware for each option and kind of step.
+The tests are the last seven in `test_epics_outputs.py`. One compares the outcome with the hardware for each option and kind of step.
 
 ## Cost
 
 A repeated write to such a record is unknown even if the hardware has the value, which the gateway cannot see. `settings restore` does not write a value that is already there.
-A `longout` of an older EPICS base has no `OOPT`. The wait of 1.5 s that finds this out, once after each of the IOC's returns, now comes before the write.
+
+## A regression, found in review
+
+A `longout` of an older EPICS base has no `OOPT`. The first fix waited 1.5 s for that field before the first write, also after each of the IOC's returns.
+A model that reviewed it saw the value reach the hardware after 1.5 s, and after 6 ms without the fix.
+The gateway now searches for `UDF` after `OOPT`, and writes once that is found. If the answers came out of order, a change would only be unknown. The reply still takes 1.5 s.
+The test is `test_a_write_to_a_longout_of_an_older_base_does_not_wait_for_its_option`.
 
 ## What was left alone
 

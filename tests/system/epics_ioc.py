@@ -92,9 +92,9 @@ class Ioc:
         self.process = None
         rig.stack.callback(self.kill)
 
-    def start(self):
+    def start(self, *options):
         with open(self.folder / "ioc.log", "ab") as log:
-            argv = [tool("softIoc"), "-S", "start.cmd"]
+            argv = [tool("softIoc"), *options, "-S", "start.cmd"]
             self.process = subprocess.Popen(argv, cwd=self.folder, stdout=log, stderr=log)
         ask = [tool("caget"), "-w", "0.3", "READY"]
         wait_for("the IOC", lambda: subprocess.run(ask, capture_output=True).returncode == 0)

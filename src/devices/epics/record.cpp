@@ -65,6 +65,11 @@ std::string_view type_of_field(const std::string& kind, const std::string& field
   return {};
 }
 
+// In older releases of EPICS base, a longout lacks the field.
+bool may_have_output_option(const std::string& kind) {
+  return kind == "longout" || kind == "calcout";
+}
+
 }  // namespace
 
 Record::Record(Context& device, Pv& pv, bool has_limits, bool is_target)
@@ -211,7 +216,12 @@ void Record::check_fits(const Value& value) {
 }
 
 std::optional<double> Record::last_processed() {
-  if (!leads_to_output<Refusal>() || !has_output_option<Refusal>()) return std::nullopt;
+  if (!leads_to_output<Refusal>() || !may_have_output_option(kind<Refusal>())) return std::nullopt;
+  if (Pv& option = open(name_ + ".OOPT", Type::number); !option.was_ever_reached()) {
+    // The write must not wait for a field that does not exist. An IOC answers searches in order.
+    connected(name_ + ".UDF", Type::number);
+    if (!option.read().reached) return std::nullopt;
+  }
   if (require<Refusal>(name_ + ".OOPT", Type::number) == Value{0.0}) return std::nullopt;
   return as_number(require<Refusal>(name_ + ".PVAL", Type::number));
 }
@@ -266,7 +276,10 @@ bool Record::has_output(double tolerance) {
 
 const char* Record::withholding_option(const std::string& kind) {
   if (kind == "dfanout") return selects_a_link() ? nullptr : "SELN";
-  return !has_output_option<Unconfirmed>() || option_lets_out(kind) ? nullptr : "OOPT";
+  const bool has_option =
+      may_have_output_option(kind) &&
+      type_of(optional_field<Unconfirmed>("OOPT", Type::number)) != Type::unknown;
+  return !has_option || option_lets_out(kind) ? nullptr : "OOPT";
 }
 
 bool Record::selects_a_link() {
@@ -281,14 +294,6 @@ bool Record::selects_a_link() {
     if (link.starts_with('{') || !pv_in(link).empty()) return true;
   }
   return false;
-}
-
-// In older releases of EPICS base, a longout lacks the field.
-template <class Error>
-bool Record::has_output_option() {
-  const std::string record = kind<Error>();
-  return (record == "longout" || record == "calcout") &&
-         type_of(optional_field<Error>("OOPT", Type::number)) != Type::unknown;
 }
 
 bool Record::option_lets_out(const std::string& kind) {

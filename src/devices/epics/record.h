@@ -44,8 +44,6 @@ class Record {
   void confirm_enabled();
   const char* withholding_option(const std::string& kind);  // Null if there is none.
   bool selects_a_link();
-  template <class Error>
-  bool has_output_option();
   bool option_lets_out(const std::string& kind);
   bool was_scanned_anew();
   double number_after_write(const std::string& name);

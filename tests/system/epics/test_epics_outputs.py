@@ -1,10 +1,14 @@
 """A write has finished only once its record has given the value to the hardware."""
 
+import re
+import subprocess
 from contextlib import suppress
+from datetime import datetime
 
+import device_halls
 import pytest
 from device_halls import await_value, trainline
-from epics_ioc import record
+from epics_ioc import BASE, Ioc, confine, record, tool
 
 from epics.test_epics_truth import plain_table, start, writable
 from trainline_check.rig.waiting import wait_for
@@ -242,6 +246,27 @@ def test_the_first_write_to_a_record_that_outputs_changes_finishes(rig, monkeypa
     ioc, _, devices = start(rig, monkeypatch, database, plain_table(v=writable("V")))
     devices["D"].set("v", 5, timeout=60).wait()
     assert ioc.get("HARDWARE") == "5"
+
+
+def test_a_write_to_a_longout_of_an_older_base_does_not_wait_for_its_option(rig, monkeypatch):
+    confine(monkeypatch)
+    names = ["a", "b", "c"]
+    ioc = Ioc(rig, "".join(record("longout", name, VAL=0, PINI="YES") for name in names))
+    types = (BASE / "dbd/softIoc.dbd").read_text()
+    older = re.sub(r"(?s)(recordtype\(longout\).*?field\()OOPT", r"\1GONE", types, count=1)
+    (ioc.folder / "older.dbd").write_text(older)
+    ioc.start("-D", "older.dbd")
+    assert ioc.get("a.GONE") == "Every Time"
+    _, devices = device_halls.start(rig, plain_table(**{name: writable(name) for name in names}))
+    devices.timeout = 60
+    delays = []
+    for name in names:
+        await_value(devices["D"], name, 0)
+        sent = datetime.now()
+        devices["D"].set(name, 5).wait()
+        _, day, time, *_ = subprocess.check_output([tool("caget"), "-w", "10", "-a", name]).split()
+        delays.append(datetime.fromisoformat(f"{day.decode()} {time.decode()}") - sent)
+    assert 0 < min(delays).total_seconds() < 1.5  # The gateway waits that long for a field.
 
 
 @pytest.mark.parametrize(("mode", "idle", "busy"), [("Specified", 2, 1), ("Mask", 6, 3)])
