@@ -12,6 +12,8 @@
 
 **What no program can tell.** An old run that stated the default, or was of the synthetic detector, looks the same. So `fetch` says that it has replaced defaults when it counts or describes such a run. A configuration with the old values gives the old result.
 
+**Found in review,** by another model. A JUNGFRAU had no default orientation, so its stated `"euxfel"` was mirrored by today's `"psi"`. A synthetic run took the keys of a detector that sends its own train IDs. A plain `fetch` changed the files' gain with no note. All three are fixed.
+
 **Cost.** One more field in a run's record.
 
 **Tests.** `test_stored_defaults.py` and `later_keys_test.cpp`.

@@ -32,4 +32,4 @@ def test_an_old_run_is_counted_with_the_gain_that_was_stated_since(rig, version)
         assert stated > 1.5 * light(RUN, 66, *options)[0]
         # It has stated 66.
         assert light(new_run, 33, *options)[0] == light(new_run, 66, *options)[0]
-    assert "replace any defaults" in notes
+        assert "replace any defaults" in notes

@@ -46,5 +46,25 @@ TEST(LaterKeys, OnlyTheDefaultsOfAnOldRunGiveWay) {
   EXPECT_EQ(with_later_keys(counted, config).conversion, old.conversion);
 }
 
+TEST(LaterKeys, AJungfrauHadNoDefaultOrientation) {
+  Config config;
+  config.detector.source = DetectorConfig::Source::replay;
+  const Shape& shape = config.detector.shape;
+  config.geometry = stacked(shape, 0.075, true);
+  RunSettings old{.shape = shape, .geometry = stacked(shape, 0.075, false)};
+  config.geometry->sensor = old.geometry->sensor = Sensor::jungfrau;
+  EXPECT_EQ(with_later_keys(old, config).geometry, old.geometry);
+}
+
+TEST(LaterKeys, AnOldSyntheticRunIsNotOfTheDetectorThatSendsPacketsToday) {
+  Config config;
+  config.detector.source = DetectorConfig::Source::udp;
+  config.processing.conversion = {.adu_per_photon = 100, .ceiling_adu = 12000};
+  RunSettings old{.shape = config.detector.shape, .processing = Processing::offset};
+  EXPECT_EQ(with_later_keys(old, config).conversion, old.conversion);
+  old.identified_by = IdentifiedBy::inference;
+  EXPECT_EQ(with_later_keys(old, config).conversion, config.processing.conversion);
+}
+
 }  // namespace
 }  // namespace trainline

@@ -35,10 +35,11 @@ bool Descriptions::write(FetchContext& context, FetchReport& report) {
   const RunSettings settings = with_later_keys(context.settings(), context.session.config());
   if (has_ended_) return true;
   const auto end = [&] {
-    if (context.manifest.selection.as_photons || !report.crystallography.empty()) {
-      std::ranges::copy(
-          notes_on_keys(context.session.run(context.run).settings, context.session.config()),
-          std::back_inserter(report.notes));
+    const RunSettings& stored = context.session.run(context.run).settings;
+    if (context.manifest.selection.as_photons || !report.crystallography.empty() ||
+        context.settings().conversion != stored.conversion) {
+      std::ranges::copy(notes_on_keys(stored, context.session.config()),
+                        std::back_inserter(report.notes));
     }
     return has_ended_ = true;
   };

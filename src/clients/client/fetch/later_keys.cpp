@@ -25,6 +25,7 @@ bool states_gain(const Config& config, const RunSettings& run) {
 
 // A module that has the default orientation, while today's has the other, is taken as unoriented.
 void doubt_defaults(Geometry& then, const Geometry& now) {
+  if (then.sensor == Sensor::jungfrau) return;  // It had neither default.
   if (!then.file.empty() || !now.file.empty() || then.modules.size() != now.modules.size()) return;
   if (then.pixel_mm == kDefaultPixelMm && now.pixel_mm != kDefaultPixelMm) {
     then.is_pixel_unstated = true;
@@ -43,7 +44,8 @@ void doubt_defaults(Geometry& then, const Geometry& now) {
 
 RunSettings without_old_defaults(RunSettings run, const Config& config) {
   if (run.notes_unstated || run.dark || !describes_detector(config, run) ||
-      run.detector_name != config.detector.name) {
+      run.detector_name != config.detector.name ||
+      (run.identified_by == IdentifiedBy::clock && config.detector.gives_train_ids())) {
     return run;
   }
   if (run.geometry && config.geometry) doubt_defaults(*run.geometry, *config.geometry);
