@@ -106,7 +106,8 @@ def test_the_emulator_keeps_its_socket_until_its_packets_have_been_read(rig):
     [intake] = {p.pid for p in hall.processes() if b"\0intake\0" in command_line(p.pid)}
     os.kill(intake, signal.SIGSTOP)
     try:
-        emulator = rig.emulate(hall, "--trains", 1, wait=False)
+        # The second packet is read only once the first one's owner has been found.
+        emulator = rig.emulate(hall, "--trains", 2, wait=False)
         wait_for("its packet", lambda: unread_bytes(intake, rig.base_port) or None)
         with suppress(subprocess.TimeoutExpired):
             emulator.wait(1)
