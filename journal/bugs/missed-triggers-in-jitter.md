@@ -21,6 +21,9 @@ At 1 kHz, jitter of 0.9 ms mixed triggers in most stories, and cost up to 45% of
 
 **Cost.** With several such modules, each train is up to a period later. Of `--triggers` 1 to 60,000, 11 kept a sound module's frames apart, where about 7 were to be expected before. None mixed triggers.
 
+**Measured in review,** by another model. In 12,600 made-up stories that were the same for both, hold-ups, pauses and changes of rate cost a sound module in 229 before the fix and 232 after it. So 2.111 is about as frequent as it was.
+Frames that are under 6 ms apart have a new cost. A real hall of three modules at 10 Hz with 100 even frames, on a machine with a load of 85 for 32 cores, kept frames apart in 25 trains of 120, and in none before. With 50 frames it was 1, and with 16 none. Waiting longer for a prompt train did not help, and mixed more triggers. The fix stays, since the old code mixed every train after a missed trigger there, unseen.
+
 **2.111 stays.** Its six seeds, and most of those 11, have a pause of the triggers within one module's hold-up. That module's packets are then just those of one that missed triggers. Only later trains of another module tell the two apart, and that module has sent its fragment by then. A fix needs builders to ask front-ends for later arrivals, which is a new message. It was not built.
 Those six now pass only because the new timing gives them other stories. 21961, 22079 and 32366 show it instead.
 

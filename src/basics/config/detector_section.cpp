@@ -104,10 +104,12 @@ void read_checks(Section& section, DetectorConfig& detector) {
     detector.arrival_tolerance = from_seconds(*seconds);
   } else if (detector.trust_frame_counter && detector.shape.modules > 1 &&
              detector.beat.period < from_seconds(1 / kFastestByArrivalsHz)) {
-    section.fail("trust_frame_counter",
-                 fmt::format("above {:g} Hz, a module's missed trigger can hide in the jitter of "
-                             "its packets. Send timestamps, or set detector.arrival_tolerance_s",
-                             kFastestByArrivalsHz));
+    section.fail(
+        "trust_frame_counter",
+        fmt::format(
+            "above {:g} Hz, a module's missed trigger can hide in the jitter of "
+            "its packets. Set detector.arrival_tolerance_s, or send timestamps and remove this key",
+            kFastestByArrivalsHz));
   }
 }
 

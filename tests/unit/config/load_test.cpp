@@ -138,7 +138,8 @@ TEST_F(Load, FastModulesWithOnlyACounterMustStateHowSharpTheirArrivalsAre) {
       "[detector]\nsource = 'udp'\nudp_train_id = 'frame_number'\ntrust_frame_counter = true\n"
       "frames_per_train = 1\nrows = 64\ncols = 64\n";
   EXPECT_THAT(refusal(trusted + "train_rate_hz = 176"),
-              AllOf(HasSubstr("detector.trust_frame_counter"), HasSubstr("arrival_tolerance_s")));
+              AllOf(HasSubstr("detector.trust_frame_counter"), HasSubstr("arrival_tolerance_s"),
+                    HasSubstr("remove this key")));
   for (const char* keys : {"train_rate_hz = 175", "train_rate_hz = 1000\nmodules = 1",
                            "train_rate_hz = 1000\narrival_tolerance_s = 0.0005"}) {
     EXPECT_EQ(refusal(trusted + keys), "accepted");
