@@ -8,11 +8,14 @@ A hall of real processes did the same.
 **Cause.** A front-end gave a fragment up only while no builder claimed it. A train that waits for storage gets a copy in a second builder. When the first gave up, the second was the only holder, so the first got a new copy, and so on.
 Earlier trains escaped that because later ones pushed them out of the buffers.
 
-**Fix.** Once a builder has given up a train that is older than the patience, the front-end offers it to no other. The attempts under way go on.
+**Fix.** Once a builder has given up a train that is older than the patience, the front-end offers it only to builders that have not tried it and do not say that they are blocked. After twice the patience it offers it to none. The attempts under way go on.
 
-**Cost.** Those trains are now lost like the others. Before, they were saved if storage returned later.
+The first fix offered it to no other builder at all. A model that reviewed it found that a run's last train was then lost if its two builders were cut off from storage, though a third could have saved it.
 
-**Tests.** `Machines.BelowTheFloorTheLastTrainsWaitNoLongerThanTheOthers`, `test_a_run_that_ends_below_the_floor_gives_up_its_last_trains_too`.
+**Cost.** Those trains are now lost like the others. Before, they were saved if storage returned later. A builder that has been idle may not know that it is blocked, so a lone train can wait for twice the patience.
+
+**Tests.** `Machines.BelowTheFloorTheLastTrainsWaitNoLongerThanTheOthers`, `test_a_run_that_ends_below_the_floor_gives_up_its_last_trains_too`,
+`Machines.ALoneTrainIsSavedThoughTwoOfThreeBuildersAreCutOffFromStorage`, `Machines.BelowTheFloorALoneTrainDoesNotGoRoundAllBuilders`.
 
 ## Two errors of the simulator
 

@@ -202,6 +202,36 @@ TEST_P(Machines, BelowTheFloorTheLastTrainsWaitNoLongerThanTheOthers) {
   rest();
 }
 
+// With nothing being saved, a train gets a third builder only when one of two has given it up.
+TEST_P(Machines, ALoneTrainIsSavedThoughTwoOfThreeBuildersAreCutOffFromStorage) {
+  hall = &open();
+  for (const unsigned sound : {0, 1, 2}) {
+    const auto& run = start(1);
+    const std::array faults{
+        cut(*hall, builder_node((sound + 1) % 3), all(Role::storage), Way::both),
+        cut(*hall, builder_node((sound + 2) % 3), all(Role::storage), Way::both)};
+    until([&] { return run.all_decided(); });
+    EXPECT_EQ(run.tally.complete, 1U);
+    for (const Fault& fault : faults) fault.heal();
+    rest();
+    hall->wait(20s);
+  }
+}
+
+// A builder that has yet to see a train does not say that it is blocked.
+TEST_P(Machines, BelowTheFloorALoneTrainDoesNotGoRoundAllBuilders) {
+  Plan plan = small_hall();
+  plan.config.hall.builders = 8;
+  hall = &open(plan);
+  const auto& run = start(1);
+  const std::array faults{crash(*hall, storage_node(0)), crash(*hall, storage_node(1))};
+  hall->wait(2 * hall->config.recovery.patience + 10s);
+  ASSERT_TRUE(run.all_decided());
+  EXPECT_EQ(run.by_reason.at(Reason::no_storage), 1U);
+  for (const Fault& fault : faults) fault.heal();
+  rest();
+}
+
 // The two may have saved a train between them, even if the drive was empty.
 TEST_P(Machines, AfterAnOutageWithOneAwayAndADriveOfAnotherLostTheOperatorIsAsked) {
   open_on({0, 1, 2, 0, 1, 2}, 32);

@@ -253,9 +253,9 @@ void Dispatcher::on_abandon(unsigned builder, const Abandon& abandon) {
   Fragment* fragment = buffer_.find(abandon.train);
   if (fragment == nullptr) return;
   fragment->claimants.erase(builder);
-  // Builders that took turns would always leave a claimant, and keep the train open for ever.
-  if (abandon.reason != Reason::none && host_.now() - fragment->since >= patience_) {
-    fragment->search.is_over = true;
+  if (abandon.reason != Reason::none && fragment->state == Fragment::State::present &&
+      host_.now() - fragment->since >= patience_) {
+    fragment->search.is_given_up = true;
   }
   review_claims(abandon.train, *fragment);
   buffer_.note_change(abandon.train, *fragment);
@@ -620,9 +620,11 @@ Dispatcher::Need Dispatcher::need_of(TrainKey train, Fragment& fragment) {
     board_.note_silence(*std::exchange(search.offered_to, std::nullopt));
   }
   if (now < search.resume_at) return {};
+  // Builders that took turns would always leave a claimant, and keep the train open for ever.
+  const bool is_over = search.is_given_up && now - fragment.since >= 2 * patience_;
   // Building a stored train again helps only if other trains can get their verdicts.
   const bool may_help = (!fragment.stored || now >= catalog_failed_at_ + times_.lease) &&
-                        !has_lesser_attempt(fragment) && !search.is_over;
+                        !has_lesser_attempt(fragment) && !is_over;
   const auto need = [&](Plight plight, Purpose purpose, bool is_due = true) {
     return Need{plight, is_due && may_help ? std::optional(purpose) : std::nullopt};
   };

@@ -48,7 +48,7 @@ struct Search {
   std::optional<Instant> due_since;  // An offer has been due, and has been left to module 0.
   std::set<unsigned> tried;          // Every builder that has claimed the train.
   std::string setback;               // Why the last builder dropped out, until the next offer.
-  bool is_over = false;              // A builder has given the train up after the patience.
+  bool is_given_up = false;          // A builder has given the train up after the patience.
 };
 
 // Why a fragment may need another builder. Whether it does also depends on how the hall is doing.

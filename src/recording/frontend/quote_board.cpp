@@ -146,6 +146,9 @@ std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragme
     if (!host_.linked(builder_node(builder)) || fragment.claimants.contains(builder)) continue;
     if (purpose == Purpose::race && fragment.search.tried.contains(builder)) continue;
     const Entry& entry = entries_[builder];
+    // Only one that may do better gets a train that another has given up.
+    const bool is_no_better = entry.quote.blocked || fragment.search.tried.contains(builder);
+    if (fragment.search.is_given_up && is_no_better) continue;
     const bool is_fresh = now - entry.quoted < ScheduleTimes::kMemory;
     const Quote quote = is_fresh ? entry.quote : Quote{};
     if (!quote.train_time && !hoped) hoped = wary ? keep : hoped_train_time(keep);
