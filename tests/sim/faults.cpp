@@ -78,10 +78,9 @@ Fault cut(Hall& hall, NodeId node, const std::vector<NodeId>& peers, Way way) {
   };
   change(&Network::cut, "is cut off");
   const Action heal = [change] { change(&Network::mend, "is mended"); };
-  const auto has_all = [&](Role role) {
-    return std::ranges::count(peers, role, &NodeId::role) == hall.config.count(role);
-  };
-  return has_all(Role::builder) || has_all(Role::control) ? disabling(node, heal) : at(node, heal);
+  const bool has_all_builders =
+      std::ranges::count(peers, Role::builder, &NodeId::role) == hall.config.hall.builders;
+  return has_all_builders ? disabling(node, heal) : at(node, heal);
 }
 
 Fault isolate(Hall& hall, NodeId node, Way way) {
