@@ -12,4 +12,7 @@
 
 **Rejected.** A copy for each builder, which takes gigabytes each for a large detector. `mlock` is limited to 8 MB by default, and does not stop a write.
 
-**Cost.** The kernel can no longer reclaim that memory, except to swap. Builders that cannot open each other's `/proc/PID/fd` have a copy each, and so may some that load at the same instant.
+**Cost.** The kernel can no longer reclaim that memory, except to swap. Builders that cannot open each other's `/proc/PID/fd` have a copy each.
+
+**What the first fix broke,** as a reviewing model showed. Builders that loaded at one instant each kept a copy: 40 of them had up to 20 copies of 16 modules, and 16 threads up to 14 of one.
+They now take turns by a lock on the file, and wait at most 2 s for it (`AreInMemoryOnceThoughAllLoadThemTogether`). That test still failed at first, since an old note could name the very descriptor that the new copy got.

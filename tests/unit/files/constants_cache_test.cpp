@@ -1,3 +1,14 @@
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <latch>
+#include <set>
+#include <thread>
+#include <vector>
+
+#include "base/descriptor.h"
 #include "files/store/mapped_constants_cache.h"
 #include "fixture.h"
 
@@ -12,6 +23,20 @@ Piece constants(unsigned run) {
 bool has(ConstantsCache& cache, const Piece& piece) {
   const auto found = cache.find(piece.info.key, piece.info.digest);
   return found && found->text() == piece.bytes.text();
+}
+
+// How many copies of constants this process has open.
+std::size_t copies_in_memory() {
+  std::set<ino_t> copies;
+  for (const auto& entry : fs::directory_iterator("/proc/self/fd")) {
+    std::error_code closed;
+    struct stat status {};
+    if (fs::read_symlink(entry, closed).native().starts_with("/memfd:trainline-constants") &&
+        ::stat(entry.path().c_str(), &status) == 0) {
+      copies.insert(status.st_ino);
+    }
+  }
+  return copies.size();
 }
 
 class ConstantsCacheTest : public testing::Test {
@@ -94,6 +119,34 @@ TEST_F(ConstantsCacheTest, AreInMemoryOnceForAllThatUseThem) {
   EXPECT_TRUE(has(other, piece));
   mapped.reset();
   EXPECT_FALSE(has(other, piece));
+}
+
+TEST_F(ConstantsCacheTest, AreInMemoryOnceThoughAllLoadThemTogether) {
+  one.put(piece);
+  for (int round = 0; round < 10; ++round) {
+    std::array<std::optional<Bytes>, 16> found;
+    std::latch start(found.size());
+    std::vector<std::jthread> builders;
+    builders.reserve(found.size());
+    for (std::optional<Bytes>& bytes : found) {
+      builders.emplace_back([&] {
+        start.arrive_and_wait();
+        bytes = MappedConstantsCache(folder, 1h).find(piece.info.key, piece.info.digest);
+      });
+    }
+    builders.clear();
+    for (const auto& bytes : found) ASSERT_TRUE(bytes && bytes->text() == piece.bytes.text());
+    ASSERT_EQ(copies_in_memory(), 1);
+  }
+}
+
+TEST_F(ConstantsCacheTest, AreLoadedThoughTheBuilderWhoseTurnItIsHasStalled) {
+  one.put(piece);
+  const fs::path file = fs::directory_iterator(folder / "r0001")->path();
+  const Descriptor stalled(::open(file.c_str(), O_RDONLY | O_CLOEXEC), "open");
+  ASSERT_EQ(::flock(stalled.get(), LOCK_EX), 0);
+  MappedConstantsCache impatient(folder, 20ms);
+  EXPECT_TRUE(has(impatient, piece));
 }
 
 TEST_F(ConstantsCacheTest, KeepsTheTwoNewestDarkRuns) {

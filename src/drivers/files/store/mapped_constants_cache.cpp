@@ -3,14 +3,18 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <unistd.h>
 
+#include <cerrno>
+#include <chrono>
 #include <fstream>
 #include <memory>
 #include <random>
 #include <set>
+#include <thread>
 
 #include "base/crc.h"
 #include "base/descriptor.h"
@@ -23,6 +27,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kMemoryName = "trainline-constants";
 constexpr int kSeals = F_SEAL_WRITE | F_SEAL_SHRINK | F_SEAL_GROW;
+constexpr Duration kLookEvery = 5ms;
 
 // The digest is in the name, so no process changes a file once it has it.
 fs::path path_of(const fs::path& folder, const PieceKey& key, Digest digest) {
@@ -69,13 +74,11 @@ Bytes map_noted(const fs::path& path, Digest digest) {
 }
 
 // Null unless the file has `size` bytes that can be read.
-std::shared_ptr<Descriptor> copy_to_memory(const fs::path& path, std::size_t size) {
-  const auto file = adopt(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file) return nullptr;
+std::shared_ptr<Descriptor> copy_to_memory(const Descriptor& file, std::size_t size) {
   auto memory = adopt(::memfd_create(kMemoryName, MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!memory) return nullptr;
   for (std::size_t left = size; left != 0;) {
-    const ssize_t sent = ::sendfile(memory->get(), file->get(), nullptr, left);
+    const ssize_t sent = ::sendfile(memory->get(), file.get(), nullptr, left);
     if (sent <= 0) return nullptr;
     left -= static_cast<std::size_t>(sent);
   }
@@ -96,16 +99,30 @@ bool write_file(const fs::path& path, std::string_view text) {
   return false;
 }
 
+// False once it has the lock, or must do without.
+bool has_waited_for_lock(const Descriptor& file, std::chrono::steady_clock::time_point deadline) {
+  if (::flock(file.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return false;
+  std::this_thread::sleep_for(kLookEvery);
+  return std::chrono::steady_clock::now() < deadline;
+}
+
 // The file itself is never mapped: its pages could be read from the disk again, unchecked.
-Bytes load(const fs::path& path, Digest digest) {
+// Builders that start together take turns, so that the first one's copy serves them all.
+Bytes load(const fs::path& path, Digest digest, Duration patience) {
+  const auto file = adopt(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const auto deadline = std::chrono::steady_clock::now() + patience;
+  do {
+    if (Bytes shared = map_noted(path, digest); !shared.empty() || !file) return shared;
+  } while (has_waited_for_lock(*file, deadline));
   if (Bytes shared = map_noted(path, digest); !shared.empty()) return shared;
-  const auto memory = copy_to_memory(path, digest.size);
+  std::error_code ignored;
+  fs::remove(note_of(path), ignored);  // Or it could name the descriptor that is about to be made.
+  const auto memory = copy_to_memory(*file, digest.size);
   Bytes copy = memory ? map_sealed(memory, digest) : Bytes{};
   if (copy.empty()) return {};
-  // Builders that start together all get here, and the first one's copy serves them all.
+  // One that ran out of patience may have been overtaken.
   if (Bytes shared = map_noted(path, digest); !shared.empty()) return shared;
-  std::error_code unknown;
-  const fs::path process = fs::read_symlink("/proc/self", unknown);
+  const fs::path process = fs::read_symlink("/proc/self", ignored);
   write_file(note_of(path), fmt::format("/proc/{}/fd/{}", process.native(), memory->get()));
   return copy;
 }
@@ -116,7 +133,8 @@ MappedConstantsCache::MappedConstantsCache(fs::path folder, Duration patience)
     : folder_(std::move(folder)), patience_(patience) {}
 
 std::optional<Bytes> MappedConstantsCache::find(const PieceKey& key, Digest digest) {
-  if (Bytes loaded = load(path_of(folder_, key, digest), digest); !loaded.empty()) return loaded;
+  Bytes loaded = load(path_of(folder_, key, digest), digest, patience_);
+  if (!loaded.empty()) return loaded;
   const auto own = own_.find(key);
   if (own != own_.end() && own->second.info.digest == digest) return own->second.bytes;
   return std::nullopt;

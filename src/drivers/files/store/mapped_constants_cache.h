@@ -9,9 +9,9 @@
 
 namespace trainline {
 
-// Constants as files in one folder, which the builder processes of a host share. No process ever
-// waits for another, and the folder may be deleted at any time. Never throws for the disk's sake:
-// constants that it cannot write stay in this process's memory.
+// Constants as files in one folder, which the builder processes of a host share. None waits for
+// another for longer than `patience`, and the folder may be deleted at any time. Never throws for
+// the disk's sake: constants that it cannot write stay in this process's memory.
 class MappedConstantsCache final : public ConstantsCache {
  public:
   // A volunteer has `patience` to deliver before another may volunteer.
