@@ -148,6 +148,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [The figures of releases up to 0.4.0](measurements.md) | A record |
 | [One benchmark for many hosts](bench-hosts.md) | A record |
 | [What the fixes after 0.3.1 cost the main job](cost-of-the-fixes.md) | A record |
+| [Where the main job's time goes](where-the-time-goes.md) | A record |
 
 ## Checks and the build
 
@@ -174,3 +175,4 @@ One file for each design decision: the problem, the options with their numbers, 
 | [What new seeds found before 0.5.0](seeds-before-0.5.0.md) | A record |
 | [What the redesigns show](what-the-redesigns-show.md) | A record |
 | [Releasing 0.5.0](release-0.5.0.md) | A record |
+| [The check before 0.6.0](check-before-0.6.0.md) | A record |
