@@ -33,6 +33,31 @@ Each was checked by a model that had not changed it.
 | The emulator's test | Two trains in place of one |
 | The waits of 4e995172 | Five are as strict as before. The EPICS one no longer sees doubts of under 3 s, and that of jumping IDs no longer stops a run just as the control nodes wake |
 
+## The record against the promises, on the last source
+
+Two further models recorded ddd767c6, after which `src` did not change, at a load of 35 to 125.
+
+| Rate | Soaks | Faults | Commands | Trains | Pixels compared |
+|---|---|---|---|---|---|
+| 10 Hz | 12 | 186 | 37,877 | 10,661 | 4.0 billion |
+| 2 kHz | 6 | 67 | 19,658 | 799,172 | 5.7 billion |
+
+| Promises | |
+|---|---|
+| Held | 1, 2, 3, 6 and 7, commands and their order, confirmed changes, run numbers, locks, settings, tunings, streams, fetch and export. Trains were lost only in power cuts of the whole hall, and where the detector skipped IDs |
+| Not settled | The 500 ms of subscribers: at 2 kHz and a load of 100, four changes took up to 0.77 s, timed inside the busy harness |
+| Not tried | Overload, clocks, EPICS, the console, security, upgrades, and most of this release's last fixes |
+
+The checker noticed all its falsifications at 10 Hz. At 2 kHz it noticed the first 7, and could not make the other 14.
+
+## Earlier cases and new seeds, on the last source
+
+Of 243 scripts that showed bugs of 0.3.1 and 0.4.0, 219 pass as they are, and 14 once the keys that are now required are stated. Their controls were not run.
+Two fail: that of known issue 3.50, and [one of overloaded disks](bugs/overloaded-disks-now-and-then.md). Eight reach no verdict: three need other software, one never meets its starting state, and in four the hall refuses a step or calls it unsafe.
+
+Seeds from 1,000,000 were played, about a third each of any story, `--machines` and `--triggers`. Of 47,500, none lost a saved train or mixed triggers, and four failed.
+1009525 is known issue 2.128, and `--machines` 1014431 is in 3.45. Both fail on 588b6861 too. `--triggers` 1002125 and 1004053 keep sound frames apart with a trusted counter, like 2.111 and 2.125. Both pass on 588b6861, with a story that may differ.
+
 ## Promises of 0.4.0 that are weaker
 
 Known issues 2.98, 2.122, 3.77 and 3.78 are such promises. Two more have no number: no bound is stated for a trigger time, where 0.4.0 had 10 ms, and a front-end's slow link also costs its module in trains that the builders have no time to wait for.
@@ -40,6 +65,7 @@ A stop's bound of 0.1 s on a stalled disk is back in the manual, and `reload` co
 
 ## Leads
 
+- With one control node's link capped just after a pause, five trains once had two devices' values as unknown.
 - With `disks` on bindfs, a dark run of 1.2 s took 21 s with no fault. Two FUSE mounts were once taken for one file, probably as their inodes were equal.
 - After rot in a running control node's TLS and etcd files, another with an old disk once did not rejoin for 45 s.
 - By reading, damage in a range that is still open is not repaired until the range is placed.
