@@ -107,7 +107,7 @@ plant_bug(displaced_parity_beside_its_module recording/catalog/layout.cpp
   "loads.give_to_lightest(raw(train), takers, most)"
   "wanted.modules.front()"
   "durable")
-plant_bug(blame_the_detector recording/frontend/fragment_buffer.cpp
+plant_bug(blame_the_detector recording/frontend/dispatch/fragment_buffer.cpp
   "builders_unreachable : Reason::no_builder"
   "builders_unreachable : Reason::bad_readout"
   "untrue cause")
@@ -152,7 +152,7 @@ plant_bug(forgotten_slip recording/builder/attempt.cpp
   "!evidence.is_new || known"
   "true || known"
   "mixes triggers" --triggers)
-plant_bug(time_of_arrival recording/frontend/step_record.cpp
+plant_bug(time_of_arrival recording/frontend/readout/step_record.cpp
   "time_of(entry.triggered, *stamp)"
   "sighting.arrived"
   "has a wrong time" --triggers)

@@ -2,7 +2,7 @@
 
 #include "base/fields.h"
 #include "catalog/format.h"
-#include "frontend/routing.h"
+#include "frontend/dispatch/routing.h"
 #include "sim/process.h"
 #include "sim/script.h"
 

@@ -1,6 +1,6 @@
 #include <map>
 
-#include "frontend/routing.h"
+#include "frontend/dispatch/routing.h"
 #include "sim/script.h"
 
 namespace trainline::sim {

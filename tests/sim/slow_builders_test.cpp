@@ -2,7 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "frontend/routing.h"
+#include "frontend/dispatch/routing.h"
 #include "sim/script.h"
 
 namespace trainline::sim {

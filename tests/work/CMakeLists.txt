@@ -7,9 +7,10 @@ set_property(DIRECTORY PROPERTY LABELS untimed) # See scripts/common.sh.
 # Builds the parts that keep something for each train or peer again, so that they count their basic
 # blocks. These objects take the place of the libraries'.
 set(counted
-    builder/attempt builder/builder builder/delivery builder/open_attempts builder/storage_timer
-    control/hall_view control/runs/storage_word frontend/anteroom frontend/dispatcher
-    frontend/fragment_buffer frontend/fragment_index frontend/frontend frontend/quote_board
+    builder/attempt builder/builder builder/open_attempts control/hall_view
+    control/runs/storage_word delivery/delivery delivery/storage_timer frontend/dispatch/anteroom
+    frontend/dispatch/dispatcher frontend/dispatch/fragment_buffer frontend/dispatch/fragment_index
+    frontend/dispatch/quote_board frontend/frontend
     protocol/mirror/verdict_queue protocol/transfer/piece_receiver protocol/transfer/piece_sender
     storage/piece_store supplier/reception supplier/supplier)
 list(TRANSFORM counted REPLACE "(.+)" "${PROJECT_SOURCE_DIR}/src/recording/\\1.cpp")

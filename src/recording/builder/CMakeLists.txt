@@ -1,1 +1,1 @@
-trainline_component(builder trainline_protocol)
+trainline_component(builder trainline_delivery)

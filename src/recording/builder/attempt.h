@@ -8,15 +8,15 @@
 #include <vector>
 
 #include "builder/analyst.h"
-#include "builder/delivery.h"
 #include "builder/frame_queue.h"
 #include "builder/frontend_watch.h"
-#include "builder/intake_meter.h"
 #include "builder/recent_pieces.h"
 #include "builder/saving_progress.h"
 #include "builder/step_check.h"
 #include "catalog/catalog.h"
 #include "catalog/module_causes.h"
+#include "delivery/delivery.h"
+#include "delivery/intake_meter.h"
 #include "protocol/transfer/grant_scheduler.h"
 
 namespace trainline {

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "builder/intake_meter.h"
+#include "delivery/intake_meter.h"
 
 namespace trainline {
 

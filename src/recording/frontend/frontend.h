@@ -1,8 +1,8 @@
 #pragma once
 
-#include "frontend/digitizer.h"
-#include "frontend/dispatcher.h"
-#include "frontend/fragment_buffer.h"
+#include "frontend/dispatch/dispatcher.h"
+#include "frontend/dispatch/fragment_buffer.h"
+#include "frontend/readout/digitizer.h"
 #include "protocol/mirror/catalog_mirror.h"
 #include "protocol/mirror/verdict_queue.h"
 

@@ -15,8 +15,8 @@ struct Readout {
   unsigned frames = 0;  // By this one call.
 };
 
-// Makes any frame of one module on request, which no real detector can. frontend/clocked_source.h
-// turns it into a source. It is called from one thread at a time.
+// Makes any frame of one module on request, which no real detector can.
+// frontend/readout/clocked_source.h turns it into a source. It is called from one thread at a time.
 class FrameMaker {
  public:
   virtual ~FrameMaker() = default;

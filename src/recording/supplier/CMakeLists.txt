@@ -1,1 +1,1 @@
-trainline_component(supplier trainline_builder trainline_frontend)
+trainline_component(supplier trainline_delivery)

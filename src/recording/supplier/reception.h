@@ -9,7 +9,7 @@
 
 #include "catalog/catalog.h"
 #include "config/config.h"
-#include "frontend/hall_clock.h"
+#include "protocol/hall_clock.h"
 #include "protocol/mirror/catalog_mirror.h"
 #include "supplier/train_fate.h"
 

@@ -5,8 +5,8 @@
 #include <optional>
 #include <set>
 
-#include "builder/delivery.h"
-#include "frontend/hall_clock.h"
+#include "delivery/delivery.h"
+#include "protocol/hall_clock.h"
 #include "protocol/mirror/catalog_mirror.h"
 #include "protocol/mirror/verdict_queue.h"
 #include "protocol/survey/range_reader.h"

@@ -1,7 +1,7 @@
 // Scripts for one front-end's dispatcher. Each compares what it sends with a transcript, which
 // TRAINLINE_TRACE=1 also prints, together with what it hears.
 
-#include "frontend/dispatcher.h"
+#include "frontend/dispatch/dispatcher.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>

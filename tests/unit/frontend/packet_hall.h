@@ -8,8 +8,8 @@
 #include <set>
 
 #include "builder/step_check.h"
-#include "frontend/id_order.h"
-#include "frontend/step_record.h"
+#include "frontend/readout/id_order.h"
+#include "frontend/readout/step_record.h"
 #include "sources/packet_sorter.h"
 
 namespace trainline {

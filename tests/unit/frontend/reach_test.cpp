@@ -1,4 +1,4 @@
-#include "frontend/reach.h"
+#include "frontend/dispatch/reach.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "frontend/rhythm_check.h"
+#include "frontend/readout/rhythm_check.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,1 @@
+trainline_component(delivery trainline_protocol)

@@ -1,0 +1,251 @@
+#include "frontend/dispatch/fragment_buffer.h"
+
+namespace trainline {
+
+using Group = FragmentIndex::Group;
+
+FragmentBuffer::FragmentBuffer(Host& host, const Config& config, TrainLog& log)
+    : host_(host),
+      log_(log),
+      reach_(host, config),
+      // A train that has waited for the next one (id_order.h) comes together with that.
+      fewest_slots_(std::max<std::size_t>(config.detector.slots(),
+                                          config.detector.gives_train_ids() ? 2 : 1)),
+      most_slots_(std::max(config.detector.most_slots(), fewest_slots_)),
+      span_(config.detector.beat.period * static_cast<Duration::rep>(fewest_slots_)),
+      slots_(fewest_slots_),
+      slot_bytes_(config.detector.shape.fragment_bytes()),
+      period_(config.detector.beat.period),
+      has_bunches_(ScheduleTimes(config).bunch > 1),
+      footprint_(static_cast<double>(slot_bytes_)),
+      index_(config.detector.beat.step),
+      anteroom_(config.detector.beat.step) {}
+
+void FragmentBuffer::note_trigger(Instant time) {
+  while (!triggers_.empty() &&
+         (time - triggers_.front() > span_ || triggers_.size() > DetectorConfig::kMaxSlots)) {
+    triggers_.pop_front();
+  }
+  const std::size_t trains = std::max(triggers_.size(), fewest_slots_);
+  triggers_.push_back(time);
+  const std::size_t slots = std::min(trains, most_slots_);
+  // Second copies are timed by the room that there was, so room that is in use is not taken back.
+  if (slots < slots_ && 2 * slots_for(load_) > slots) return;
+  slots_ = slots;
+  period_ = span_ / static_cast<Duration::rep>(trains);
+}
+
+bool FragmentBuffer::admit(TrainKey train, PackedStream stream, bool catching_up,
+                           Evidence evidence) {
+  Fragment* known = find(train);
+  if (known != nullptr) vacate(train, *known);
+  look_for_absence(catching_up);
+  footprint_ += (static_cast<double>(stream.footprint()) - footprint_) / 4;
+  if (!make_room(train, stream, catching_up)) return true;
+  load_ = load_ + stream;
+  Anteroom::Entry entry{host_.now(), std::move(stream), std::move(evidence)};
+  if (known == nullptr && has_bunches_ && pressed()) {
+    anteroom_.add(train, std::move(entry));
+    return false;
+  }
+  place(train, known != nullptr ? *known : add(train), std::move(entry));
+  return true;
+}
+
+// With few slots, even a long pause leaves too few trains to show as catching up.
+void FragmentBuffer::look_for_absence(bool catching_up) {
+  const Instant now = host_.now();
+  const Duration slept = host_.steady() - now;
+  const bool has_woken = slept - std::exchange(slept_, slept) > span_;
+  if (has_woken) woke_at_ = now;
+  // It listens while it catches up, so the questions of that time count.
+  const bool fell_behind = !std::exchange(was_catching_up_, catching_up) && catching_up;
+  if (has_woken || fell_behind) reach_.note_absence();
+}
+
+// False if the new fragment is dropped instead.
+bool FragmentBuffer::make_room(TrainKey train, const PackedStream& stream, bool catching_up) {
+  while (slots_for(load_ + stream) > slots_) {
+    // The reason counts only if that builder never gets the train saved.
+    if (const std::optional<TrainKey> held = choose_held_victim()) {
+      const Fragment& evicted = *present_.at(*held);
+      if (!evicted.stored && evicted.holders() < 2) {
+        log_.note_incident(*held, "left the full buffer unsaved, with a copy in only one builder");
+      }
+      drop(*held, why_unsaved(evicted));
+      continue;
+    }
+    const std::optional<TrainKey> victim = choose_victim(catching_up);
+    log_.note_incident(victim.value_or(train),
+                       victim ? "shed from the full buffer before any builder had taken it in"
+                              : "shed at its readout: the buffer was full of trains under way");
+    if (const auto unasked = victim ? anteroom_.take(*victim) : std::nullopt) {
+      unload(unasked->stream);
+      anteroom_.note_shed(victim.value(), why_shed(unasked->since, Reason::overload));
+      continue;
+    }
+    const Reason cause = victim ? why_shed(*present_.at(*victim)) : why_refused(catching_up);
+    drop(victim.value_or(train), cause);
+    if (!victim) return false;
+  }
+  return true;
+}
+
+void FragmentBuffer::place(TrainKey train, Fragment& fragment, Anteroom::Entry entry) {
+  fragment.state = Fragment::State::present;
+  fragment.since = entry.since;
+  fragment.stream = std::move(entry.stream);
+  fragment.evidence = std::move(entry.evidence);
+  present_.try_emplace(train, &fragment);
+  note_change(train, fragment);
+}
+
+Reason FragmentBuffer::why_shed(const Fragment& fragment) const {
+  return why_shed(fragment.since, fragment.held_up_by);
+}
+
+// It is an overload only if builders are answering. A buffer that overflows without being pressed
+// is full of what builders took in before they fell silent.
+Reason FragmentBuffer::why_shed(Instant since, Reason held_up_by) const {
+  const Instant first = present_.empty() ? since : std::min(since, present_.begin()->second->since);
+  if (held_up_by == Reason::overload && first <= late_until_) held_up_by = Reason::run_unknown;
+  const bool is_unexplained = held_up_by == Reason::overload && reach_.may_be_cut_off(!pressed());
+  if (is_unexplained || reach_.has_held_up(since)) return why_unsaved(since);
+  const bool follows_cut = held_up_by == Reason::overload && reach_.has_left_backlog(first, since);
+  return follows_cut ? Reason::builders_unreachable : held_up_by;
+}
+
+// A new fragment is refused for the sake of old ones, and so shares their cause. After a pause,
+// that may be long over.
+Reason FragmentBuffer::why_refused(bool catching_up) const {
+  const Fragment& oldest = *present_.begin()->second;
+  const bool may_be_over = catching_up || oldest.since < woke_at_;
+  return may_be_over ? why_shed(host_.now(), Reason::overload) : why_shed(oldest);
+}
+
+Reason FragmentBuffer::why_unsaved(const Fragment& fragment) const {
+  return why_unsaved(fragment.since);
+}
+
+Reason FragmentBuffer::why_unsaved(Instant since) const {
+  return reach_.has_held_up(since) ? Reason::builders_unreachable : Reason::no_builder;
+}
+
+// Best is one that is in two other places. Failing that, one that no second builder is pulling.
+std::optional<TrainKey> FragmentBuffer::choose_held_victim() const {
+  for (const Group group : {Group::safe, Group::in_one}) {
+    if (const std::optional<TrainKey> victim = index_.oldest(group)) return victim;
+  }
+  return index_.oldest(Group::being_copied);
+}
+
+std::optional<TrainKey> FragmentBuffer::choose_victim(bool catching_up) {
+  ++overflows_;
+  last_overflow_ = host_.now();
+  // Trains that wait only for this module fill the builders' memory, and so keep later ones out.
+  if (!catching_up && is_alone_in_falling_behind()) {
+    if (const std::optional<TrainKey> victim = index_.oldest(Group::holding_up)) return victim;
+  }
+  const std::optional<TrainKey> untaken = or_older_in_anteroom(index_.oldest(Group::untaken));
+  // A new fragment may be untaken only because it waits for the rest of its bunch.
+  if ((untaken && !(catching_up && has_bunches_)) || !is_alone_in_falling_behind()) return untaken;
+  // After a pause the oldest goes, so that the gap is a single one. But if the link is too slow,
+  // that would take every fragment just before its last bytes had left.
+  return or_older_in_anteroom(catching_up ? present_.begin()->first : index_.oldest(Group::unsent));
+}
+
+std::optional<TrainKey> FragmentBuffer::or_older_in_anteroom(std::optional<TrainKey> train) const {
+  const std::optional<TrainKey> other = anteroom_.oldest();
+  return !train || (other && *other < *train) ? other : train;
+}
+
+// A fragment that does not pack is a little larger than a raw one, and still takes only one slot.
+std::size_t FragmentBuffer::slots_for(Load load) const {
+  return std::min(load.fragments, (load.bytes + slot_bytes_ - 1) / slot_bytes_);
+}
+
+Duration FragmentBuffer::lifetime() const {
+  const double packing = std::max(1.0, static_cast<double>(slot_bytes_) / footprint_);
+  return from_seconds(to_seconds(period_) * static_cast<double>(slots_) * packing);
+}
+
+// Trains that are saved out of turn leave their room to those that are late.
+Instant FragmentBuffer::safe_until(const Fragment& fragment) const {
+  const Duration room = lifetime() - period_ * static_cast<Duration::rep>(load_.fragments - 1);
+  return std::max(fragment.since + lifetime(), host_.now() + room);
+}
+
+void FragmentBuffer::drop(TrainKey train, Reason reason) {
+  mark_gone(train, expect(train), reason);
+}
+
+void FragmentBuffer::mark_gone(TrainKey train, Fragment& fragment, Reason reason) {
+  vacate(train, fragment);
+  fragment.state = Fragment::State::gone;
+  fragment.since = host_.now();
+  fragment.why_gone = reason;
+  fragment.search = {};
+  note_change(train, fragment);
+}
+
+void FragmentBuffer::forget(TrainKey train) {
+  if (Fragment* fragment = fragments_.find(train)) {
+    vacate(train, *fragment);
+    index_.remove(train, *fragment);
+    fragments_.erase(train);
+  } else if (!anteroom_.take_shed(train)) {
+    if (const auto unasked = anteroom_.take(train)) unload(unasked->stream);
+  }
+}
+
+Fragment& FragmentBuffer::expect(TrainKey train) {
+  Fragment* known = find(train);
+  return known != nullptr ? *known : add(train);
+}
+
+Fragment& FragmentBuffer::add(TrainKey train) {
+  Fragment& fragment = fragments_.try_emplace(train).first;
+  fragment.since = host_.now();
+  index_.plan_look(train, fragment, Instant{});
+  return fragment;
+}
+
+void FragmentBuffer::file(TrainKey train, Fragment& fragment, Instant until) {
+  index_.update(train, fragment);
+  index_.plan_look(train, fragment, until);
+}
+
+Fragment* FragmentBuffer::find(TrainKey train) {
+  Fragment* known = fragments_.find(train);
+  if (known != nullptr || !anteroom_.knows(train)) return known;
+  Fragment& fragment = add(train);
+  if (std::optional<Anteroom::Entry> entry = anteroom_.take(train)) {
+    place(train, fragment, std::move(*entry));
+  } else {
+    mark_gone(train, fragment, anteroom_.take_shed(train).value());
+  }
+  return &fragment;
+}
+
+bool FragmentBuffer::pressed() const {
+  const Load waiting{index_.in(Group::waiting).size() + anteroom_.size(),
+                     index_.waiting_bytes() + anteroom_.bytes()};
+  return waiting.fragments > 1 && slots_for(waiting) * 5 > slots_ * 3;
+}
+
+bool FragmentBuffer::is_alone_in_falling_behind() const {
+  return !present_.empty() && index_.in(Group::overloaded).empty();
+}
+
+void FragmentBuffer::vacate(TrainKey train, Fragment& fragment) {
+  if (!present_.erase(train)) return;
+  unload(std::exchange(fragment.stream, {}));
+}
+
+void FragmentBuffer::unload(const PackedStream& stream) {
+  check(load_.fragments > 0 && load_.bytes >= stream.footprint(),
+        "the buffer counts what it holds");
+  load_ = {load_.fragments - 1, load_.bytes - stream.footprint()};
+}
+
+}  // namespace trainline

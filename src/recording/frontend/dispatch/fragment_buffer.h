@@ -1,0 +1,132 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "config/config.h"
+#include "frontend/dispatch/anteroom.h"
+#include "frontend/dispatch/fragment_index.h"
+#include "frontend/dispatch/reach.h"
+#include "protocol/indexed_map.h"
+#include "protocol/train_log.h"
+
+namespace trainline {
+
+// The fragments that a front-end keeps until their trains are saved. They are freed in any order.
+//
+// Its size is `buffer_s` of raw data, and is counted in slots. A slot is the bytes of one raw
+// fragment. So it has room for `slots()` fragments that do not pack, and for more that do.
+// If the detector is faster than configured, there are more slots, up to `most_slots()`.
+class FragmentBuffer {
+ public:
+  using Fragments = IndexedMap<TrainKey, Fragment>;
+
+  FragmentBuffer(Host& host, const Config& config, TrainLog& log);
+
+  // The detector had a train then, by its own clock.
+  void note_trigger(Instant time);
+  // Keeps a new fragment, and drops old ones to make room. If an overload has already spent bytes
+  // on the train of every old one, the new one is dropped instead. False if it waits in the
+  // anteroom, and so needs no tending yet.
+  bool admit(TrainKey train, PackedStream stream, bool catching_up, Evidence evidence = {});
+  // The fragments so far came all at once, because word of their run was late.
+  void note_late_run() { late_until_ = host_.now(); }
+  // Frees the fragment's bytes, and remembers why for those who ask.
+  void drop(TrainKey train, Reason reason);
+  void forget(TrainKey train);
+
+  // The reason to give if a fragment that is present goes: for lack of room before any builder has
+  // it, or otherwise. Each is worked out only then, from what the front-end has seen itself.
+  [[nodiscard]] Reason why_shed(const Fragment& fragment) const;
+  [[nodiscard]] Reason why_unsaved(const Fragment& fragment) const;
+  Reach& reach() { return reach_; }
+
+  // These two call the train in from the anteroom.
+  Fragment& expect(TrainKey train);
+  Fragment* find(TrainKey train);
+  [[nodiscard]] bool knows(TrainKey train) const {
+    return fragments_.contains(train) || anteroom_.knows(train);
+  }
+  // No fragment is present, not even in the anteroom.
+  [[nodiscard]] bool is_empty() const { return load_.fragments == 0; }
+  [[nodiscard]] const Anteroom& anteroom() const { return anteroom_; }
+  // This, `index` and `present` leave the anteroom out.
+  [[nodiscard]] const Fragments& all() const { return fragments_; }
+
+  // Whoever changes a fragment says so. The dispatcher then looks at it in its next tick.
+  void note_change(TrainKey train, Fragment& fragment) { file(train, fragment, Instant{}); }
+  // Likewise, but it needs no look before `until`.
+  void file(TrainKey train, Fragment& fragment, Instant until);
+  // Only that look.
+  void look_again(TrainKey train) { index_.plan_look(train, fragments_.at(train), Instant{}); }
+  [[nodiscard]] const FragmentIndex& index() const { return index_; }
+
+  [[nodiscard]] const IndexedMap<TrainKey, Fragment*>& present() { return present_; }
+
+  // How long there is room for a new fragment, if trains keep coming and pack as these have.
+  [[nodiscard]] Duration lifetime() const;
+  // Until then a fragment that is present stays, even if no more trains are saved.
+  [[nodiscard]] Instant safe_until(const Fragment& fragment) const;
+
+  // Whether most slots hold fragments whose trains have yet to enter a builder.
+  [[nodiscard]] bool pressed() const;
+  // No builder says that most front-ends are pressed.
+  [[nodiscard]] bool is_alone_in_falling_behind() const;
+  [[nodiscard]] std::size_t slots() const { return slots_; }
+  // Between trains, as configured or shorter.
+  [[nodiscard]] Duration period() const { return period_; }
+  [[nodiscard]] std::size_t free_slots() const { return slots_ - slots_for(load_); }
+  [[nodiscard]] std::uint64_t overflows() const { return overflows_; }
+  [[nodiscard]] Instant last_overflow() const { return last_overflow_; }
+
+ private:
+  struct Load {
+    std::size_t fragments = 0;
+    std::size_t bytes = 0;
+
+    Load operator+(const PackedStream& stream) const {
+      return {fragments + 1, bytes + stream.footprint()};
+    }
+  };
+
+  [[nodiscard]] std::size_t slots_for(Load load) const;
+  [[nodiscard]] std::optional<TrainKey> choose_victim(bool catching_up);
+  [[nodiscard]] std::optional<TrainKey> choose_held_victim() const;
+  [[nodiscard]] std::optional<TrainKey> or_older_in_anteroom(std::optional<TrainKey> train) const;
+  [[nodiscard]] Reason why_shed(Instant since, Reason held_up_by) const;
+  [[nodiscard]] Reason why_unsaved(Instant since) const;
+  [[nodiscard]] Reason why_refused(bool catching_up) const;
+  void look_for_absence(bool catching_up);
+  bool make_room(TrainKey train, const PackedStream& stream, bool catching_up);
+  Fragment& add(TrainKey train);
+  void place(TrainKey train, Fragment& fragment, Anteroom::Entry entry);
+  void mark_gone(TrainKey train, Fragment& fragment, Reason reason);
+  void vacate(TrainKey train, Fragment& fragment);
+  void unload(const PackedStream& stream);
+
+  Host& host_;
+  TrainLog& log_;
+  Reach reach_;
+  std::size_t fewest_slots_;
+  std::size_t most_slots_;
+  Duration span_;                 // `buffer_s`, in whole configured periods.
+  std::deque<Instant> triggers_;  // Those within that time of the newest.
+  std::size_t slots_;
+  std::size_t slot_bytes_;
+  Duration period_;
+  bool has_bunches_;
+  double footprint_;  // The running mean.
+  Load load_;         // Of those that are present.
+  Fragments fragments_;
+  IndexedMap<TrainKey, Fragment*> present_;
+  FragmentIndex index_;
+  Anteroom anteroom_;
+  std::uint64_t overflows_ = 0;
+  Instant last_overflow_{};
+  Instant late_until_{};
+  Duration slept_{};   // The steady clock's lead over the time in which this process has run.
+  Instant woke_at_{};  // From a pause of over `span_`.
+  bool was_catching_up_ = false;
+};
+
+}  // namespace trainline

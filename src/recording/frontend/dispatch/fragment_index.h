@@ -1,0 +1,85 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "frontend/dispatch/fragment.h"
+#include "frontend/dispatch/train_set.h"
+#include "protocol/stretches.h"
+
+namespace trainline {
+
+// Sorts a front-end's fragments by what may have to be done with them, so that nobody walks them
+// all. There are thousands at high train rates.
+class FragmentIndex {
+ public:
+  // Of fragments that are present. They overlap.
+  enum class Group : std::uint8_t {
+    safe,          // Storage or two builders have it.
+    in_one,        // One builder has it, and no other has claimed it.
+    being_copied,  // One has it, and another has claimed it.
+    holding_up,    // Its builder has all the other modules, and has not been sent any of this one.
+    untaken,       // It is neither claimed nor on offer.
+    on_offer,
+    unsent,
+    unexplained,  // It is not claimed, and nothing but the load is known to be the cause.
+    only_stored,  // It waits for nothing but its verdict.
+    waiting,      // Its train has yet to enter a builder.
+    overloaded,   // Its builder says that most front-ends are pressed.
+  };
+  // What the coordinator is told of a train. With no reason, it is still being worked on.
+  struct Account {
+    Reason reason = Reason::none;
+    std::uint32_t lost_packets = 0;
+    std::string detail;
+    bool operator==(const Account&) const = default;
+  };
+
+  explicit FragmentIndex(std::uint64_t step) : accounts_(step) {}
+
+  void update(TrainKey train, Fragment& fragment);
+  void remove(TrainKey train, Fragment& fragment);
+  // This takes the place of an earlier plan.
+  void plan_look(TrainKey train, Fragment& fragment, Instant at);
+  // A look may be due a few milliseconds early.
+  [[nodiscard]] std::vector<TrainKey> due_for_a_look(Instant now) const;
+
+  [[nodiscard]] const TrainSet& in(Group group) const { return sets_.at(raw(group)); }
+  [[nodiscard]] std::optional<TrainKey> oldest(Group group) const { return in(group).first(); }
+  // `deferred`: their offers have been left to module 0.
+  [[nodiscard]] const TrainSet& in(Plight plight, bool deferred) const {
+    return sets_.at(set_of(plight, deferred));
+  }
+  // In any state, by builder. No set is empty.
+  [[nodiscard]] const std::map<unsigned, TrainSet>& claimed() const { return claimed_; }
+  [[nodiscard]] std::size_t unanswered_offers(unsigned builder) const {
+    return offers_.contains(builder) ? offers_.at(builder) : 0;
+  }
+  // Those that are on offer or claimed, and have yet to enter a builder.
+  [[nodiscard]] std::size_t under_way() const {
+    return in(Group::waiting).size() + in(Group::only_stored).size() - in(Group::untaken).size();
+  }
+  [[nodiscard]] std::size_t waiting_bytes() const { return waiting_bytes_; }
+  [[nodiscard]] const Stretches<Account>::ByFirst& accounts() const { return accounts_.all(); }
+
+ private:
+  static constexpr unsigned kGroups = raw(Group::overloaded) + 1;
+  static constexpr unsigned set_of(Plight plight, bool deferred) {
+    return kGroups + 2 * raw(plight) + (deferred ? 1 : 0);
+  }
+  static std::uint32_t sets_of(const Fragment& fragment);
+  void list_claimants(TrainKey train, Fragment& fragment);
+
+  std::array<TrainSet, kGroups + 2 * raw(Plight::none)> sets_;
+  std::map<unsigned, TrainSet> claimed_;
+  std::map<unsigned, std::size_t> offers_;
+  std::map<Instant, TrainSet> looks_;
+  std::size_t waiting_bytes_ = 0;
+  Stretches<Account> accounts_;
+};
+
+}  // namespace trainline

@@ -1,0 +1,75 @@
+#include "frontend/dispatch/hall_pace.h"
+
+#include <algorithm>
+
+namespace trainline {
+namespace {
+
+// Up to this many times the usual, neither a storing time nor a sending rate is a sign of trouble.
+constexpr double kUnusual = 1.4;
+
+}  // namespace
+
+void HallPace::note_claim() {
+  if (!no_intake_since_) no_intake_since_ = host_.now();
+}
+
+void HallPace::note_intake(std::optional<Duration> time) {
+  no_intake_since_.reset();
+  if (!none_stored_since_) none_stored_since_ = host_.now();
+  if (time) intake_time_.note(*time);
+}
+
+void HallPace::note_stored(std::optional<Duration> time) {
+  stored_at_ = host_.now();
+  none_stored_since_.reset();
+  if (time) storing_time_.note(*time);
+}
+
+void HallPace::note_sent(double fragments) {
+  const Instant now = host_.now();
+  const Duration time = from_seconds(to_seconds(period_) * fragments / kUnusual);
+  sending_until_ = std::min(std::max(sending_until_, now) + time, now + burst_ + times_.takeover);
+}
+
+void HallPace::note_offer() {
+  offering_until_ = std::max(offering_until_, host_.now()) + period_ / ScheduleTimes::kMargin;
+  offering_until_ = std::min(offering_until_, host_.now() + burst_);
+}
+
+// If a train is in before the next is due, the link has room to spare.
+bool HallPace::may_offer() const {
+  return intake_time_.get() <= burst_ ||
+         offering_until_ <= host_.now() + burst_ - period_ / ScheduleTimes::kMargin;
+}
+
+Duration HallPace::longest_silence() const {
+  const Duration delay = ScheduleTimes::kMargin * answer_time_.get().value_or(0ns);
+  return std::min(times_.takeover + delay, times_.lease);
+}
+
+Duration HallPace::usual_intake() const {
+  const Duration at_least = no_intake_since_ ? host_.now() - *no_intake_since_ : 0ns;
+  // The slower trains had queued behind others in their builders.
+  return std::max(intake_time_.quick(), at_least);
+}
+
+Duration HallPace::usual_intake_apart_from(Instant claimed) const {
+  return no_intake_since_ == claimed ? intake_time_.quick() : usual_intake();
+}
+
+Duration HallPace::longest_attempt(Duration otherwise) const {
+  if (!intake_time_.get()) return otherwise;
+  const Duration usual = *intake_time_.get() + storing_time_.get().value_or(times_.takeover);
+  return std::max(ScheduleTimes::kMargin * usual, times_.lease);
+}
+
+bool HallPace::may_be_unsaved(Instant entered, Instant deadline) const {
+  const Duration usual = storing_time_.get().value_or(times_.takeover);
+  const Duration longest = std::max(from_seconds(to_seconds(usual) * kUnusual), times_.takeover);
+  const Instant now = host_.now();
+  return std::max(entered + longest, now + (now - entered)) > deadline ||
+         none_stored_since_.value_or(now) + longest < now;
+}
+
+}  // namespace trainline

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "frontend/dispatch/fragment_index.h"
+#include "frontend/dispatch/routing.h"
+#include "protocol/node.h"
+#include "protocol/schedule_times.h"
+
+namespace trainline {
+
+// Why a fragment needs another builder, most urgent first.
+enum class Purpose : std::uint8_t {
+  build,  // No builder can be counted on to save it.
+  race,   // Those that can are too slow.
+  copy,   // It may leave the buffer with only one builder holding it.
+};
+
+// Keeps each builder's latest quote, which says how soon it could take in a train and whether it
+// has memory for one. From those it chooses the builder for the next offer.
+class QuoteBoard {
+ public:
+  struct Choice {
+    unsigned builder = 0;
+    Duration finish{};   // Until the train would be in.
+    Duration soonest{};  // The same for the quickest builder, which is at most a little sooner.
+  };
+
+  QuoteBoard(Host& host, const Config& config, const FragmentIndex& fragments);
+
+  // Front-ends may disagree on this for a while, which costs only second attempts.
+  void set_builders(unsigned count);
+  // The quote does not yet count the offers of the last `answer_time`.
+  void note(unsigned builder, const Quote& quote, Duration answer_time = {});
+  void note_decline(unsigned builder, const Quote& quote);
+  // It has ignored an offer, or has stopped renewing its claims.
+  void note_silence(unsigned builder);
+  // It has said something, if only about a train that is long closed.
+  void note_word(unsigned builder) { entries_.at(builder).shunned_until = {}; }
+  void note_offer(unsigned builder, TrainId train);
+  // It has claimed a train so long after the offer.
+  void note_answer(unsigned builder, Duration time);
+  void withdraw_offer(unsigned builder);
+  void note_link(unsigned builder);
+  // This front-end's own loop took so long to come round, and was `late` by a part of that.
+  void note_round(Duration time, Duration late);
+
+  // Small trains have lately kept the loop from coming round, so builders' words may be unread.
+  [[nodiscard]] bool is_loop_slow() const { return host_.now() - slow_at_ < times_.lease; }
+
+  // Small trains that come quickly are routed and offered in bunches, so that their messages share
+  // packets and wake-ups.
+  [[nodiscard]] Route route(TrainId train) const {
+    return {TrainId{raw(train) / step_ / bunch_}, count_};
+  }
+  [[nodiscard]] Duration bunch_time() const { return period_ * static_cast<Duration::rep>(bunch_); }
+  [[nodiscard]] TrainId first_of_bunch(TrainId train) const {
+    return train - raw(train) % (step_ * bunch_);
+  }
+  // The time from this train's trigger to that of the last in its bunch.
+  [[nodiscard]] Duration until_bunch_ends(TrainId train) const {
+    return period_ * static_cast<Duration::rep>(bunch_ - 1 - raw(train) / step_ % bunch_);
+  }
+
+  // Since the builder's last quote.
+  [[nodiscard]] Duration silence(unsigned builder) const;
+
+  // Of the builders that would finish about as soon as any, the first in the train's shared order.
+  // It counts those that are idle, and except for a copy also those that would finish within
+  // `keep`. None has a claim on the fragment, and for a race none has had one. If `wary`, there is
+  // no time to try out a builder of unknown speed while a known one will do.
+  [[nodiscard]] std::optional<Choice> choose(TrainId train, const Fragment& fragment,
+                                             Purpose purpose, Duration keep, bool wary) const;
+
+ private:
+  struct Entry {
+    Quote quote;
+    Instant quoted{};
+    Instant offered{};
+    Instant resting_until{};  // It has just declined.
+    Instant shunned_until{};  // It is silent, and gets an offer only if there is nobody else.
+    unsigned offers = 0;      // Since its quote.
+    TrainId bunch{};          // Of the last offer.
+    double cut = 0;           // By so many trains its queue is kept shorter, for answering late.
+  };
+
+  [[nodiscard]] Duration hoped_train_time(Duration keep) const;
+  [[nodiscard]] std::size_t longest_queue() const;
+  [[nodiscard]] std::size_t shortest_queue() const;
+  [[nodiscard]] bool has_enough_queued(unsigned builder, TrainId train, Duration wait) const;
+
+  Host& host_;
+  const FragmentIndex& fragments_;
+  ScheduleTimes times_;
+  Duration period_;
+  std::uint64_t step_;
+  std::uint64_t bunch_;
+  unsigned count_ = 0;
+  Instant slow_at_{};
+  double window_ = 0;           // How many fragments may be under way before a bunch must wait.
+  std::vector<Entry> entries_;  // Never shrinks, as fragments may name a builder that has left.
+};
+
+}  // namespace trainline
