@@ -23,10 +23,13 @@ void Process::tick_within(Duration wait) {
   awake_.set_alarm(tick_at_);
   after(wait + world_.random.between(10us, 200us), [this, plan = ++ticks_planned_] {
     if (plan != ticks_planned_) return;
+    if (const Duration late = real_time() - tick_at_; late > 10ms) cpu_use_.paused += late;
     tick_at_ = Instant::max();
     tick_within(node_->on_tick());
   });
 }
+
+Host::CpuUse Process::take_cpu_use() { return std::exchange(cpu_use_, {}); }
 
 void Process::resume() {
   paused_ = false;
@@ -71,7 +74,10 @@ void Process::begin(Pool pool, Jobs::iterator job) {
       machine_.delayed_until = std::max(machine_.delayed_until, world_.now() + time);
     }
   } else if (pool == Pool::compute) {
-    time = time / 4 * machine_.slowness() + machine_.compute_delay;
+    const Duration running = time / 4 * machine_.slowness();
+    cpu_use_.running += running;
+    cpu_use_.queued += machine_.compute_delay;
+    time = running + machine_.compute_delay;
   } else if (const Duration delay = machine_.readout_delay; delay > 0s) {
     time = random.between(delay * 9 / 10, delay * 11 / 10);
   } else {

@@ -57,6 +57,7 @@ class Process final : public Host {
   Instant steady() override { return real_time(); }
   WallTime wall() override { return world_.wall() + machine_.clock_error; }
   std::uint64_t random() override { return world_.random.next(); }
+  CpuUse take_cpu_use() override;
   void tick_within(Duration wait) override;
   void send(NodeId to, const Message& message, Bytes payload) override {
     network_.send(*this, to, message, std::move(payload));
@@ -86,6 +87,7 @@ class Process final : public Host {
   Machine& machine_;
   Duration job_time_;
   AwakeClock awake_;
+  CpuUse cpu_use_;
   Instant tick_at_ = Instant::max();
   std::uint64_t ticks_planned_ = 0;  // Only the last plan counts.
   bool paused_ = false;

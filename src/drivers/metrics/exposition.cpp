@@ -60,14 +60,33 @@ std::string escaped(std::string_view text) {
 // The samples of one metric must stand together.
 using Families = std::map<std::string, std::string>;
 
+std::string histogram_lines(const std::string& name, const nlohmann::json& family,
+                            const std::string& labels) {
+  const nlohmann::json& bounds = family.at("bounds");
+  std::string text = fmt::format("# TYPE {} histogram\n", name);
+  for (const auto& [value, histogram] : family.at("histograms").items()) {
+    const std::string own = fmt::format(R"({},{}="{}")", labels, family.value("label", ""), value);
+    std::uint64_t so_far = 0;
+    for (std::size_t bucket = 0; bucket <= bounds.size(); ++bucket) {
+      so_far += histogram.at("counts").at(bucket).get<std::uint64_t>();
+      text += fmt::format("{}_bucket{{{},le=\"{}\"}} {}\n", name, own,
+                          bucket < bounds.size() ? value_of(bounds[bucket]) : "+Inf", so_far);
+    }
+    text += fmt::format("{0}_sum{{{1}}} {2}\n{0}_count{{{1}}} {3}\n", name, own,
+                        value_of(histogram.at("sum")), so_far);
+  }
+  return text;
+}
+
 void add_figures(Families& families, std::string_view prefix, const nlohmann::json& figures,
                  const std::string& labels) {
   for (const auto& [key, figure] : figures.items()) {
-    const std::string value = value_of(figure);
-    if (value.empty()) continue;
     const bool counter = kCounters.contains(key);
     const std::string name = fmt::format(
         "{}{}{}{}", prefix, key, key.ends_with("_s") ? "econds" : "", counter ? "_total" : "");
+    if (figure.contains("histograms")) families[name] = histogram_lines(name, figure, labels);
+    const std::string value = value_of(figure);
+    if (value.empty()) continue;
     std::string& text = families[name];
     if (text.empty()) text = fmt::format("# TYPE {} {}\n", name, counter ? "counter" : "gauge");
     text += fmt::format("{}{{{}}} {}\n", name, labels, value);

@@ -18,6 +18,7 @@
 #include "net/link.h"
 #include "net/listener.h"
 #include "net/permissions.h"
+#include "net/process_meter.h"
 #include "net/workers.h"
 #include "protocol/awake_clock.h"
 
@@ -114,6 +115,7 @@ class SocketHost::Loop final : public net::Link::Owner {
   }
   std::uint64_t random() { return random_(); }
   asio::io_context& context() { return context_; }
+  net::ProcessMeter& meter() { return meter_; }
   net::Workers& workers() { return workers_; }
 
  private:
@@ -196,6 +198,8 @@ class SocketHost::Loop final : public net::Link::Owner {
   }
 
   void tick() {
+    if (next_tick_.at != Instant::max())
+      meter_.note_wake(std::chrono::steady_clock::now() - next_tick_.at);
     next_tick_.at = Instant::max();
     if (now() - polled_ >= kPollAfter) poll();
     event_time_ = now();
@@ -357,6 +361,7 @@ class SocketHost::Loop final : public net::Link::Owner {
   const Instant born_ = std::chrono::steady_clock::now();
   Node* node_ = nullptr;
   AwakeClock clock_;
+  net::ProcessMeter meter_;
   std::optional<Instant> event_time_;  // While the node handles a message or a tick.
   std::mt19937_64 random_{std::uint64_t{std::random_device{}()} << 32U | std::random_device{}()};
 
@@ -391,6 +396,7 @@ NodeId SocketHost::self() const { return loop_->self(); }
 Instant SocketHost::now() { return loop_->now(); }
 WallTime SocketHost::wall() { return std::chrono::system_clock::now(); }
 std::uint64_t SocketHost::random() { return loop_->random(); }
+Host::CpuUse SocketHost::take_cpu_use() { return loop_->meter().take(); }
 void SocketHost::tick_within(Duration wait) { loop_->tick_within(wait); }
 bool SocketHost::linked(NodeId peer) const { return loop_->linked(peer); }
 Host::Path SocketHost::path_from(NodeId peer) const { return loop_->path_from(peer); }

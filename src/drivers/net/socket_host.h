@@ -64,6 +64,7 @@ class SocketHost final : public Host {
   Instant steady() override { return std::chrono::steady_clock::now(); }
   WallTime wall() override;
   std::uint64_t random() override;
+  CpuUse take_cpu_use() override;
   void tick_within(Duration wait) override;
   using Host::send;
   void send(NodeId to, const Message& message, Bytes payload) override;

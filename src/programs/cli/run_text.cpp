@@ -12,6 +12,7 @@
 #include "cli/constants_text.h"
 #include "cli/terminal.h"
 #include "client/runs/damage_report.h"
+#include "client/runs/phase_report.h"
 #include "client/runs/run_facts.h"
 #include "client/runs/tuning_json.h"
 #include "client/runs/whole_run.h"
@@ -165,6 +166,7 @@ std::vector<std::string> warnings(const RunSummary& summary) {
                     "values there are unknown.",
                     device, trains));
   }
+  std::ranges::copy(delay_warnings(run), std::back_inserter(lines));
   std::ranges::copy(unknown_values(run), std::back_inserter(lines));
   if (run.filtered_by_older_tuning != 0) {
     lines.push_back(
@@ -282,6 +284,8 @@ Json summary_json(const RunSummary& summary) {
     for (const auto& [reason, count] : track.by_reason)
       source["reasons"][reason_text(reason)] = count;
   }
+  object["phases"] = phases_json(run);
+  object["delays"] = delays_json(run);
   object["warnings"] = warnings(summary);
   return object;
 }
@@ -313,6 +317,7 @@ std::string summary_text(const RunSummary& summary) {
                            bytes_text(raw_bytes(run)), raw_bytes(run) / stored,
                            run.settings.redundancy ? "plus parity" : "with no redundancy")});
   }
+  add_field(text, "Phases", phase_table(run));
   add_field(text, "Sources", source_lines(summary));
   add_field(text, "Archived", export_lines(run, summary.tracks));
   if (summary.constants) add_field(text, "Constants", {constants_text(*summary.constants)});

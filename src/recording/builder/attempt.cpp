@@ -71,6 +71,7 @@ Attempt::Attempt(const Context& context, const Run& run, TrainId train, bool is_
 }
 
 void Attempt::on_offer(unsigned module, const Offer& offer) {
+  stopwatch_.offered_by(module);
   if (offer.pressed) pressed_.insert(module);
   if (!asking_.contains(module) || offer.size <= intakes_[module].received) return;
   // After a restart, a front-end can offer a later trigger that had the same ID.
@@ -196,6 +197,7 @@ void Attempt::on_assign(unsigned module, Assignment assignment) {
 
 void Attempt::on_transfer_ended(unsigned node, const PieceKey& key, bool accepted) {
   if (key.attempt != id_ || phase_ >= Phase::stored) return;
+  if (accepted) stopwatch_.acknowledged(node);
   delivery_->on_ended(node, key.part, accepted);
   advance();
 }
@@ -419,6 +421,7 @@ void Attempt::advance() {
   if (phase_ == Phase::pulling) advance_pulling();
   if (phase_ == Phase::processing) advance_processing();
   if (phase_ == Phase::storing) advance_storing();
+  stopwatch_.follow(unsettled(), phase_ >= Phase::storing, phase_ == Phase::stored);
 }
 
 void Attempt::check_step_of_modules() {

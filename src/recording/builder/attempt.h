@@ -13,6 +13,7 @@
 #include "builder/recent_pieces.h"
 #include "builder/saving_progress.h"
 #include "builder/step_check.h"
+#include "builder/stopwatch.h"
 #include "catalog/catalog.h"
 #include "catalog/module_causes.h"
 #include "delivery/delivery.h"
@@ -96,6 +97,9 @@ class Attempt {
   [[nodiscard]] Phase phase() const { return phase_; }
   // Set once storage has everything, unless a builder with more modules should go first.
   [[nodiscard]] const Verdict* proposal() const;
+  [[nodiscard]] TrainTimes times() const {
+    return stopwatch_.times(context_.meter.train_time().value_or(0ns));
+  }
   [[nodiscard]] bool is_shed() const { return is_shed_; }
   // Why it was abandoned. `Reason::none` leaves the train to another builder.
   [[nodiscard]] Reason why_abandoned() const { return why_abandoned_; }
@@ -173,6 +177,7 @@ class Attempt {
   bool keeps_all_;
   Phase phase_ = Phase::polling;
   Instant started_;
+  Stopwatch stopwatch_{context_.delivery.host, shape_.modules};
   Duration early_;  // A front-end with a fast clock offered the train so long before its trigger.
   std::vector<Intake> intakes_;            // By module.
   std::map<unsigned, Evidence> evidence_;  // By module, if the detector has its own IDs.

@@ -45,6 +45,16 @@ Claim stored_claim(TrainKey train, ModuleSet present, unsigned module) {
           .whole = static_cast<std::uint8_t>(present.size())};
 }
 
+std::vector<TrainTimes> times_under_way(OpenAttempts& attempts) {
+  constexpr std::size_t kMost = 2;
+  std::vector<TrainTimes> times;
+  for (const TrainKey train : attempts.heads()) {
+    const Attempt& attempt = attempts.all().at(train).attempt;
+    if (!attempt.is_standby() && times.size() < kMost) times.push_back(attempt.times());
+  }
+  return times;
+}
+
 }  // namespace
 
 Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageRunner* stages)
@@ -66,6 +76,7 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                      report.builder.constants = constants_.newest_loaded();
                      report.stalled = stalled();
                      report.builder.storage_waits = timer_.take_waits();
+                     report.builder.under_way = times_under_way(attempts_);
                      if (draining_)
                        report.duty = open_trains() == 0 ? Duty::drained : Duty::draining;
                    }}),
@@ -416,7 +427,7 @@ void Builder::review(TrainKey train, const Attempt& attempt) {
   if (attempt.phase() != Attempt::Phase::stored) return;
   overdue_in_a_row_ = 0;
   if (const Verdict* verdict = attempt.proposal()) {
-    verdicts_.add(train, *verdict);
+    verdicts_.add(train, *verdict, attempt.times());
     attempts_.erase(train);
   }
 }

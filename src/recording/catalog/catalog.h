@@ -147,6 +147,7 @@ class Catalog {
   bool execute(const DeleteRun& command);
   bool execute(const EditLabels& command);
   bool execute(const Decide& command);
+  bool execute(const NoteDelay& command);
   bool execute(const Place& command);
   bool execute(const Hold& command);
   bool execute(const NoteLoss& command);

@@ -28,7 +28,7 @@ using Command =
                  RecordReadings, Retune, WithdrawStart, UseConstants, CallEpoch, RestorePart,
                  BeginEpoch, SkipRunNumbers, BeginImport, FinishImport, FollowIds, SetTable, GiveUp,
                  EditLabels, BeginExport, NoteExport, FinishExport, WithdrawExport, FreeRange,
-                 NoteLoss, SetRoster, SetDuty, NoteLeftovers>;
+                 NoteLoss, SetRoster, SetDuty, NoteLeftovers, NoteDelay>;
 
 // Anything may have changed, as if the catalog had jumped to a snapshot.
 inline bool replaces_the_catalog(const Command& command) {

@@ -41,6 +41,8 @@ std::string_view limp_name(Limp limp) {
       return "slow link";
     case Limp::disk:
       return "slow disk";
+    case Limp::cpu:
+      return "shortage of CPU, there or on the builders";
     case Limp::pauses:
       break;
   }

@@ -39,7 +39,7 @@ inline constexpr unsigned kMostSegments = 6;
 using Homes = std::vector<std::vector<Segment>>;
 
 // Why a storage node cannot take its share. Stored: add only at the end.
-enum class Limp : std::uint8_t { link, disk, pauses };
+enum class Limp : std::uint8_t { link, disk, pauses, cpu };
 // "slow link", and so on.
 std::string_view limp_name(Limp limp);
 

@@ -10,6 +10,7 @@
 #include "catalog/identity.h"
 #include "catalog/keys.h"
 #include "catalog/module_constants.h"
+#include "catalog/phases.h"
 #include "catalog/placement.h"
 #include "catalog/run_settings.h"
 #include "catalog/verdict.h"
@@ -68,6 +69,7 @@ struct Run {
   // The modules that are out of step in the newest trains that have them, and since which.
   std::map<std::uint32_t, TrainId> out_of_step;
   std::optional<TrainId> given_up_through;  // The last that `gives_up` is meant for, if not all.
+  RunPhases phases;
 
   // Null if the coordinator has not published one.
   [[nodiscard]] const StorageTable* table_at(TrainId train) const;

@@ -1,5 +1,6 @@
 #include "control/control.h"
 #include "catalog/limping.h"
+#include "catalog/trigger_time.h"
 #include "control/placement/exposure.h"
 #include "control/runs/clock_step.h"
 
@@ -65,6 +66,7 @@ Control::Control(Host& host, const Config& config, ReplicatedLog& log, CatalogFi
 void Control::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (const auto* report = std::get_if<Report>(&message)) {
     view_.note(from, *report);
+    delays_.on_report(from, *report);
     if (from.role == Role::storage) copies_.on_report(from.index, report->storage);
     if (from.role == Role::client) sweeper_.on_client_report(from, *report);
     if (from.role == Role::builder && !report->builder.storage_waits.empty()) {
@@ -124,6 +126,7 @@ Duration Control::on_tick() {
   if (coordinates_) room_.on_tick();
   constants_.on_tick(coordinates_);
   exports_.on_tick(coordinates_);
+  delays_.on_tick(coordinates_);
   desk_.set_newest_archived(exports_.newest_archived());
   desk_.on_tick();
   copies_.on_tick();
@@ -160,6 +163,7 @@ void Control::describe(nlohmann::json& status) {
   if (const std::string& failure = keeper_.copy().failure(); !failure.empty()) {
     warnings.push_back("it cannot keep its copy of the catalog: " + failure);
   }
+  const auto own_warnings = std::ssize(warnings);
   if (is_coordinator() && !catalog.open_runs().empty()) {
     readings_.add_warnings(warnings);
     for (unsigned module = 0; module < config_.detector.shape.modules; ++module) {
@@ -173,6 +177,7 @@ void Control::describe(nlohmann::json& status) {
     warnings.push_back(*step);
   }
   if (is_coordinator()) {
+    delays_.describe(status, warnings);
     Beam(config_, view_).add_warnings(catalog, warnings);
     if (const auto shortfall = copies_.shortfall()) warnings.push_back(*shortfall);
     placer_.describe(status, warnings);
@@ -196,6 +201,8 @@ void Control::describe(nlohmann::json& status) {
        {"catalog_changes", keeper_.copy().furthest().changes()},
        {"in_service", in_service},
        {"warnings", warnings},
+       {"hall_warnings", std::vector(warnings.begin() + own_warnings, warnings.end())},
+       {"phase_s", histograms_.json()},
        {"coordinator", is_coordinator()},
        {"log_index", catalog.index()},
        {"complete_trains", counted_.complete},
@@ -226,6 +233,13 @@ void Control::count(const Command& command) {
   if (outcome == Outcome::complete) ++counted_.complete;
   if (outcome == Outcome::partial) ++counted_.partial;
   if (outcome == Outcome::lost) ++counted_.lost;
+  if (decide->times.began == WallTime{}) return;
+  // A control node whose clock is ahead must not make trains seem late.
+  const TrainWaits waits = waits_of(
+      decide->times, trigger_time(keeper_.catalog().find(decide->run)->settings, decide->verdict),
+      std::min(decide->verdict.decided_at, view_.hall_time()));
+  histograms_.add(waits);
+  delays_.on_saved(decide->times, waits);
 }
 
 void Control::send_report() {
@@ -239,7 +253,8 @@ void Control::send_report() {
       .control = {.log_end = keeper_.catalog().log_end(),
                   .hears_no_storage = view_.up(Role::storage).empty(),
                   .half_deaf = view_.up(Role::frontend).empty() || view_.up(Role::builder).empty(),
-                  .roster_in_file = roster_.in_file()}};
+                  .roster_in_file = roster_.in_file()},
+      .vitals = vitals_.read(!keeper_.catalog().open_runs().empty())};
   for (unsigned index = 0; index < config_.hall.control; ++index) {
     host_.send(control_node(index), report);
   }

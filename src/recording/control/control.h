@@ -1,5 +1,7 @@
 #pragma once
 
+#include "control/delays/delay_watch.h"
+#include "control/delays/phase_histograms.h"
 #include "control/exports/export_desk.h"
 #include "control/hall_view.h"
 #include "control/log/catalog_check.h"
@@ -13,6 +15,7 @@
 #include "control/runs/sweeper.h"
 #include "control/streams/stream_dealer.h"
 #include "control/table/table_planner.h"
+#include "protocol/vitals_meter.h"
 
 namespace trainline {
 
@@ -26,6 +29,7 @@ namespace trainline {
 //   Sweeper        the verdict on a train that nobody holds any more
 //   RoomWatch      when a run must end for lack of room
 //   ConstantsWatch when a run must end because its constants are lost
+//   DelayWatch     why trains are late
 //   ExportDesk     what is exported and freed
 //
 // Two coordinators at once do no harm. Their decisions are conditional commands, and the catalog
@@ -74,6 +78,9 @@ class Control : public Node {
   ConstantsWatch constants_{host_, config_, view_, keeper_};
   StreamDealer streams_;
   ExportDesk exports_;
+  DelayWatch delays_{host_, config_, view_, keeper_};
+  PhaseHistograms histograms_;
+  VitalsMeter vitals_{host_};
   Duty duty_ = Duty::serving;
   bool coordinates_ = false;            // As of the last tick.
   std::optional<Anchor> newest_train_;  // Likewise.

@@ -198,7 +198,7 @@ void Frontend::relay(unsigned builder, const Propose& propose) {
       open.push_back(command);
       const Run* run = mirror_.catalog().find(train.run);
       if (run != nullptr && run->is_in_tune(decide->verdict))
-        verdicts_.keep(train, decide->verdict);
+        verdicts_.keep(train, decide->verdict, decide->times);
     }
   }
   if (!open.empty()) mirror_.propose(std::move(open), relayed_++);

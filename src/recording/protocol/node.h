@@ -25,6 +25,12 @@ class Host {
     Duration loaded_round_trip{};    // Lately, while bytes were coming.
     std::uint64_t out_of_order = 0;  // Packets that came after a gap. It rises when some are lost.
   };
+  struct CpuUse {
+    // Of the thread that was ready to run for longest.
+    Duration running{};
+    Duration queued{};  // For a core.
+    Duration paused{};  // The node had something to do, and neither ran nor waited for a core.
+  };
   using Done = std::function<void(std::exception_ptr)>;
 
   virtual ~Host() = default;
@@ -36,6 +42,8 @@ class Host {
   virtual Instant steady() { return now(); }
   virtual WallTime wall() = 0;
   virtual std::uint64_t random() = 0;
+  // Since the last call.
+  virtual CpuUse take_cpu_use() { return {}; }
   // Brings the next tick forward, if it is further off.
   virtual void tick_within(Duration wait) = 0;
 

@@ -8,6 +8,13 @@ namespace trainline {
 struct Decide {
   RunId run{};
   Verdict verdict;
+  TrainTimes times;
+};
+
+// Takes effect only while the run has trains without a verdict.
+struct NoteDelay {
+  RunId run{};
+  Delay delay;
 };
 
 // Takes effect only for trains that have no readings yet, in a range that has not been placed.

@@ -1,10 +1,11 @@
-// How verdicts and device values enter a run.
+// How verdicts, delays and device values enter a run.
 
 #include <algorithm>
 #include <utility>
 
 #include "catalog/catalog.h"
 #include "catalog/margin.h"
+#include "catalog/phase_sums.h"
 #include "catalog/run_sums.h"
 #include "catalog/trigger_time.h"
 
@@ -40,8 +41,17 @@ bool Catalog::execute(const Decide& command) {
   note_reached(verdict.train);
   while (run->has_verdict(run->undecided)) run->undecided = run->undecided + run->step();
   follow_verdict(*run, verdict);
+  if (command.times.began != WallTime{}) {
+    count(run->phases,
+          waits_of(command.times, trigger_time(run->settings, verdict), verdict.decided_at));
+  }
   close_what_is_decided(*run, verdict.train);
   return true;
+}
+
+bool Catalog::execute(const NoteDelay& command) {
+  Run* run = live_run(command.run);
+  return run != nullptr && !run->all_decided() && count(run->phases, command.delay);
 }
 
 // Hands the range of `train`, and then a dark run's constants, over to placement.
@@ -58,6 +68,7 @@ void Catalog::close_what_is_decided(Run& run, TrainId train) {
     }
   }
   if (run.all_decided()) {
+    conclude(run.phases);
     if (run.tables.size() > 1) run.tables.erase(run.tables.begin(), run.tables.end() - 1);
     // The saved trains of a run that was given up may be out of reach for good.
     if (run.settings.dark && run.tally.complete + run.tally.partial != 0 &&

@@ -221,7 +221,12 @@ void CatalogKeeper::flush() {
 
   const WallTime wall = host_.wall();
   for (Command& command : queue_) {
-    if (auto* decide = std::get_if<Decide>(&command)) decide->verdict.decided_at = wall;
+    auto* decide = std::get_if<Decide>(&command);
+    if (decide == nullptr) continue;
+    decide->verdict.decided_at = wall;
+    if (decide->times.began == WallTime{}) continue;
+    decide->times.control = host_.self().index;
+    decide->times.commit = commit_time_;
   }
   std::ptrdiff_t count = std::min(std::ssize(queue_), kMostInEntry);
   const std::uint64_t writer = take_writer();
@@ -243,7 +248,8 @@ void CatalogKeeper::flush() {
   crowded_ = count >= kCrowd;
   ++appending_;
   appended_ = now;
-  log_.append(std::move(entry), [this, bulk = std::move(bulk)](bool /*committed*/) {
+  log_.append(std::move(entry), [this, now, bulk = std::move(bulk)](bool committed) {
+    if (committed) commit_time_ = host_.now() - now;
     for (const auto& it : bulk) bulk_under_way_.erase(it);
     --appending_;
     flush();

@@ -79,7 +79,8 @@ class CatalogKeeper : public ReplicatedLog::Reader {
   unsigned appending_ = 0;
   std::multiset<BulkKey> bulk_under_way_;
   Instant appended_{};
-  bool crowded_ = false;  // The last entry had many commands.
+  Duration commit_time_{};  // Of its last entry that went through.
+  bool crowded_ = false;    // The last entry had many commands.
   Instant applied_{};
   Duration asleep_when_applied_{};
   std::uint64_t own_barrier_;

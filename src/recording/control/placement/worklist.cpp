@@ -27,7 +27,8 @@ bool UnsettledRanges::on_command(const Catalog& catalog, const Command& command)
                                        [&](RunId id) { return note(catalog, id); }) != 0;
         } else if constexpr (requires { it.range; }) {
           note(catalog, it.range);
-        } else if constexpr (!std::is_same_v<Kind, SetTable> && requires { it.run; }) {
+        } else if constexpr (!std::is_same_v<Kind, SetTable> && !std::is_same_v<Kind, NoteDelay> &&
+                             requires { it.run; }) {
           return note(catalog, it.run);
         }
         return false;

@@ -7,6 +7,8 @@
 #include <ranges>
 #include <vector>
 
+#include "control/delays/diagnosis.h"
+
 namespace trainline {
 namespace {
 
@@ -307,6 +309,7 @@ void StorageHealth::strike(unsigned node, bool was_measured) {
 Limp StorageHealth::measured_cause(unsigned node) const {
   const Limp reported = pace_of(node).bottleneck;
   const Duration disk_was_slower = standings_.at(node).disk_was_slower;
+  if (waits_for_cpu(node, view_)) return Limp::cpu;
   if (reported == Limp::pauses || disk_was_slower == 0ns) return reported;
   return disk_was_slower > 0ns ? Limp::disk : Limp::link;
 }

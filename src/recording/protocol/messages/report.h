@@ -6,6 +6,7 @@
 
 #include "base/roster.h"
 #include "catalog/identity.h"
+#include "catalog/phases.h"
 #include "catalog/verdict.h"
 #include "protocol/messages/frontend_report.h"
 #include "protocol/messages/storage_report.h"
@@ -22,6 +23,15 @@ struct TrainSpan {
 struct BuilderReport {
   RunId constants{};  // The newest dark run that it has loaded.
   WaitsByNode storage_waits;
+  std::vector<TrainTimes> under_way;  // So far, of the trains that have waited longest.
+};
+
+// How a node's process has fared during runs.
+struct Vitals {
+  Duration paused{};  // In all, since it started.
+  // Of its busiest thread, as shares of the last second.
+  float running = 0;
+  float queued = 0;  // For a core.
 };
 
 struct ControlReport {
@@ -47,6 +57,7 @@ struct Report {
   StorageReport storage;
   ControlReport control;
   std::string source;  // Of a client that hands in a source's arrays. It fills in `trains` too.
+  Vitals vitals;
 };
 
 }  // namespace trainline

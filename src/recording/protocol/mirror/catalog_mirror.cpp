@@ -21,7 +21,8 @@ constexpr Duration kNewsWithin = 10ms;
 
 bool is_routine(const Command& command) {
   return std::holds_alternative<Decide>(command) || std::holds_alternative<Barrier>(command) ||
-         std::holds_alternative<RecordReadings>(command);
+         std::holds_alternative<RecordReadings>(command) ||
+         std::holds_alternative<NoteDelay>(command);
 }
 
 CatalogMirror::CatalogMirror(Host& host, unsigned control_nodes, Hooks hooks)
@@ -242,7 +243,10 @@ const Catalog& CatalogMirror::furthest() const {
 
 void CatalogMirror::send_report(std::optional<NodeId> only) {
   Report report{.now = host_.wall(), .uptime = host_.now() - born_};
-  if (host_.self().role != Role::client) report.position = position_of(furthest());
+  if (host_.self().role != Role::client) {
+    report.position = position_of(furthest());
+    report.vitals = vitals_.read(!catalog_.open_runs().empty());
+  }
   for (unsigned control = 0; control < controls_.size(); ++control) {
     const Stamp end = controls_[control].beat.log_end;
     if (usable(control) && (!report.served || report.served->index < end.index))

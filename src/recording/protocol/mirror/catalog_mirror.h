@@ -9,6 +9,7 @@
 #include "protocol/mirror/catalog_gossip.h"
 #include "protocol/mirror/catalog_parts.h"
 #include "protocol/node.h"
+#include "protocol/vitals_meter.h"
 
 namespace trainline {
 
@@ -110,6 +111,7 @@ class CatalogMirror {
   std::optional<Anchor> newest_train_;
   std::optional<RunId> values_of_;
   PartReceiver parts_;
+  VitalsMeter vitals_{host_};
   Instant followed_{};
   Instant loading_at_{};
   bool is_feed_of_use_ = false;  // By the last thing that it sent.

@@ -29,21 +29,21 @@ std::size_t memory_of(const Verdict& verdict) {
 
 }  // namespace
 
-void VerdictQueue::add(TrainKey train, Verdict verdict) {
-  Propose propose{{Decide{train.run, verdict}}};
+void VerdictQueue::add(TrainKey train, Verdict verdict, const TrainTimes& times) {
+  Propose propose{{Decide{train.run, verdict, times}}};
   news_.push_back(train);
   unshared_.insert(train);
-  keep(train, std::move(verdict));
+  keep(train, std::move(verdict), times);
   if (!mirror_.in_contact() || waited() >= kRepeatAfter) {
     if (const std::optional<NodeId> frontend = next_frontend()) share(*frontend, propose);
   }
   mirror_.propose(std::move(propose.commands));
 }
 
-void VerdictQueue::keep(TrainKey train, Verdict verdict) {
+void VerdictQueue::keep(TrainKey train, Verdict verdict, const TrainTimes& times) {
   if (waiting_.empty()) repeats_ = 0;
   const std::size_t most = std::max(kAlwaysKept, kMostMemory / memory_of(verdict));
-  waiting_[train] = {std::move(verdict), host_.now()};
+  waiting_[train] = {std::move(verdict), times, host_.now()};
   if (waiting_.size() > most) unshared_.erase(waiting_.extract(waiting_.begin()).key());
 }
 
@@ -70,7 +70,7 @@ Propose VerdictQueue::batch_of(auto&& trains, std::size_t most) const {
   for (const TrainKey train : trains | std::views::take(most)) {
     const Waiting& waiting = waiting_.at(train);
     if (host_.now() - waiting.since >= kRepeatAfter) {
-      propose.commands.emplace_back(Decide{train.run, waiting.verdict});
+      propose.commands.emplace_back(Decide{train.run, waiting.verdict, waiting.times});
       frames += waiting.verdict.result ? waiting.verdict.result->by_frame.lit.size() : 0;
     }
     if (frames * FrameResults::kMostBytesPerFrame > kMostResultBytes) break;

@@ -20,9 +20,9 @@ class VerdictQueue {
   VerdictQueue(Host& host, CatalogMirror& mirror, unsigned frontends)
       : host_(host), mirror_(mirror), frontends_(frontends) {}
 
-  void add(TrainKey train, Verdict verdict);
+  void add(TrainKey train, Verdict verdict, const TrainTimes& times = {});
   // Likewise, for one that has just been proposed.
-  void keep(TrainKey train, Verdict verdict);
+  void keep(TrainKey train, Verdict verdict, const TrainTimes& times);
   // The train has a verdict, or is to be built again.
   void remove(TrainKey train);
   void remove_closed(CatalogChange change);
@@ -47,6 +47,7 @@ class VerdictQueue {
  private:
   struct Waiting {
     Verdict verdict;
+    TrainTimes times;
     Instant since;
   };
 

@@ -1,0 +1,210 @@
+#include "control/delays/delay_watch.h"
+
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+#include <functional>
+#include <ranges>
+#include <utility>
+
+#include "catalog/limping.h"
+#include "catalog/phase_names.h"
+#include "control/delays/diagnosis.h"
+
+namespace trainline {
+namespace {
+
+constexpr Duration kStep = 500ms;
+constexpr std::size_t kSteps = 6;
+constexpr std::ptrdiff_t kLateSteps = 3;  // So that one hiccup is no delay.
+constexpr Duration kSlack = 1s;
+constexpr Duration kGrowth = 300ms;  // Within those steps, of a hall that falls behind.
+constexpr Duration kShortPause = 100ms;
+constexpr Duration kPausesInAll = 400ms;
+constexpr Duration kLongPause = 1s;
+
+constexpr auto kSaved = raw(TrainPhase::saved);
+
+bool is_same_trouble(const Delay& one, const Delay& other) {
+  return one.cause == other.cause && one.is_shared == other.is_shared &&
+         (one.is_shared ? one.node.role == other.node.role : one.node == other.node);
+}
+
+DelayCause cause_of(Limp limp) {
+  if (limp == Limp::link) return DelayCause::link;
+  if (limp == Limp::disk) return DelayCause::disk;
+  return limp == Limp::cpu ? DelayCause::cpu : DelayCause::pauses;
+}
+
+}  // namespace
+
+void DelayWatch::on_report(NodeId node, const Report& report) {
+  if (!view_.peers().contains(node)) return;
+  Observations& step = steps_.back();
+  Duration& known = paused_.try_emplace(node, report.vitals.paused).first->second;
+  const Duration paused = report.vitals.paused - std::exchange(known, report.vitals.paused);
+  if (paused >= kShortPause) step.pauses[node] += paused;
+  step.add(report.builder.storage_waits);
+  for (const TrainTimes& times : report.builder.under_way) observe(times, waits_of(times, {}, {}));
+}
+
+void DelayWatch::on_saved(const TrainTimes& times, const TrainWaits& waits) {
+  intake_times_[times.builder] = times.least;
+  if (!observe(times, waits)) ++steps_.back().on_time_by_builder[builder_node(times.builder)];
+}
+
+// A builder that needs longer than it has until its next turn cannot keep up, which is no excuse.
+Duration DelayWatch::intake_time(const TrainTimes& times) const {
+  return std::min(usual_intake_time_.value_or(times.least),
+                  config_.detector.beat.period * config_.hall.builders);
+}
+
+// A train's frames may take its whole period to come. It needs the intake time to enter its
+// builder, and perhaps as long to leave.
+bool DelayWatch::observe(const TrainTimes& times, const TrainWaits& waits) {
+  Observations& step = steps_.back();
+  std::array<Duration, kTrainPhases> due{};
+  due[raw(TrainPhase::offer)] = config_.detector.beat.period;
+  due[raw(TrainPhase::transfer)] = 3 * intake_time(times) / 2;
+  due[raw(TrainPhase::storage)] = intake_time(times);
+  due[kSaved] = Duration::max();
+  std::array<Duration, kTrainPhases> excess{};
+  Duration in_all{};
+  for (unsigned phase = 0; phase < kTrainPhases; ++phase) {
+    step.longest[phase] = std::max(step.longest[phase], waits[phase].time);
+    excess[phase] = std::max(waits[phase].time - due[phase], 0ns);
+    in_all += excess[phase];
+  }
+  if (in_all <= kSlack) return false;
+  ++step.late_trains;
+  ++step.late_by_builder[builder_node(times.builder)];
+  for (unsigned phase = 0; phase < kTrainPhases; ++phase) {
+    if (excess[phase] > 0ns) step.excess[phase][waits[phase].node] += excess[phase];
+  }
+  return true;
+}
+
+void DelayWatch::on_tick(bool coordinates) {
+  if (host_.now() - step_began_ < kStep) return;
+  step_began_ = host_.now();
+  if (keeper_.catalog().open_runs().empty()) {
+    steps_.assign(1, {});
+    suspected_.clear();
+    delays_.clear();
+    return;
+  }
+  review();
+  if (coordinates) note_in_runs();
+  if (steps_.size() == kSteps) steps_.pop_front();
+  steps_.emplace_back();
+}
+
+void DelayWatch::review() {
+  std::vector<Duration> intake_times;
+  for (const auto& [builder, time] : intake_times_) {
+    if (builder < config_.hall.builders) intake_times.push_back(time);
+  }
+  std::ranges::sort(intake_times);
+  if (!intake_times.empty()) usual_intake_time_ = intake_times[intake_times.size() / 2];
+
+  Observations seen;
+  for (const Observations& step : steps_) seen.add(step);
+  const std::vector<Delay> before = std::exchange(suspected_, diagnose(seen));
+  delays_.clear();
+  for (Delay& delay : suspected_) {
+    delay.longest = seen.longest[kSaved];
+    delay.until = view_.hall_time();
+    const auto known = std::ranges::find_if(before, std::bind_front(is_same_trouble, delay));
+    delay.from = known != before.end() ? known->from : delay.until - delay.longest;
+    if (known != before.end()) delays_.push_back(delay);
+  }
+}
+
+std::vector<Delay> DelayWatch::diagnose(const Observations& seen) const {
+  const std::vector<NodeId> nodes = pausing(seen);
+  std::vector<Delay> found = held_up_by(nodes, seen);
+  const auto has_late_trains = [](const Observations& step) { return step.late_trains != 0; };
+  if (std::ranges::count_if(steps_, has_late_trains) < kLateSteps) return found;
+  Delay late = why_late(seen, nodes, view_);
+  late.is_late = true;
+  late.falls_behind = falls_behind();
+  std::erase_if(found, std::bind_front(is_same_trouble, late));
+  found.insert(found.begin(), late);
+  return found;
+}
+
+// Those that have paused often or long, the worst first.
+std::vector<NodeId> DelayWatch::pausing(const Observations& seen) const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, paused] : seen.pauses) {
+    const auto times = std::ranges::count_if(
+        steps_, [node = node](const Observations& step) { return step.pauses.contains(node); });
+    if (paused >= (times > 1 ? kPausesInAll : kLongPause)) nodes.push_back(node);
+  }
+  std::ranges::stable_sort(nodes, std::greater{}, [&](NodeId it) { return seen.pauses.at(it); });
+  return nodes;
+}
+
+// Trains were late all along, and each third of the time had slower ones than the one before.
+bool DelayWatch::falls_behind() const {
+  if (steps_.size() < kSteps || std::ranges::count(steps_, 0U, &Observations::late_trains) != 0) {
+    return false;
+  }
+  const auto longest = [this](std::size_t third) {
+    return std::max(steps_[2 * third].longest[kSaved], steps_[2 * third + 1].longest[kSaved]);
+  };
+  return longest(1) - longest(0) > kGrowth / 2 && longest(2) - longest(1) > kGrowth / 2;
+}
+
+// The storage nodes whose shares the table has given to others.
+std::vector<Delay> DelayWatch::made_up_limps() const {
+  std::vector<Delay> delays;
+  if (keeper_.catalog().open_runs().empty()) return delays;
+  for (const auto& [node, limp] : limping_nodes(keeper_.catalog(), view_.hall_time())) {
+    delays.push_back({.phase = TrainPhase::storage,
+                      .node = storage_node(node),
+                      .cause = cause_of(limp),
+                      .from = view_.hall_time() - kStep,
+                      .until = view_.hall_time(),
+                      .longest = steps_.back().longest[kSaved]});
+  }
+  return delays;
+}
+
+void DelayWatch::note_in_runs() {
+  std::vector<Delay> delays = made_up_limps();
+  std::ranges::copy(delays_, std::back_inserter(delays));
+  std::vector<Command> commands;
+  for (const RunId run : keeper_.catalog().open_runs()) {
+    const Run& entry = *keeper_.catalog().find(run);
+    const WallTime began = entry.settings.beat.trigger_of(entry.first);
+    for (Delay delay : delays) {
+      delay.from = std::max(delay.from, began);
+      if (delay.from < delay.until) commands.emplace_back(NoteDelay{run, delay});
+    }
+  }
+  if (!commands.empty()) keeper_.propose(std::move(commands));
+}
+
+void DelayWatch::describe(nlohmann::json& status, std::vector<std::string>& warnings) const {
+  status["delays"] = nlohmann::json::array();
+  std::vector<Delay> delays = delays_;
+  for (const Delay& limp : made_up_limps()) {
+    if (std::ranges::count(delays, limp.node, &Delay::node) == 0) delays.push_back(limp);
+  }
+  const auto limping = limping_nodes(keeper_.catalog(), view_.hall_time());
+  for (const Delay& delay : delays) {
+    const bool has_own_warning =
+        delay.node.role == Role::storage && limping.contains(delay.node.index) && !delay.is_shared;
+    if (!has_own_warning) warnings.push_back(present_text(delay));
+    status["delays"].push_back({{"phase", name_of(delay.phase)},
+                                {"node", node_name(delay.node)},
+                                {"cause", name_of(delay.cause)},
+                                {"shared", delay.is_shared},
+                                {"text", present_text(delay)}});
+  }
+  status["late"] = std::ranges::any_of(delays_, &Delay::is_late);
+  status["falling_behind"] = std::ranges::any_of(delays_, &Delay::falls_behind);
+}
+
+}  // namespace trainline

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/delays/observations.h"
+#include "control/hall_view.h"
+#include "control/log/catalog_keeper.h"
+
+namespace trainline {
+
+// Notices when trains are late or held up, and says why. The coordinator also notes that in the
+// run, where it outlasts the fault. Nothing in the hall acts on it.
+class DelayWatch {
+ public:
+  DelayWatch(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper)
+      : host_(host), config_(config), view_(view), keeper_(keeper) {}
+
+  void on_report(NodeId node, const Report& report);
+  // A train has been saved.
+  void on_saved(const TrainTimes& times, const TrainWaits& waits);
+  void on_tick(bool coordinates);
+
+  // Adds the delays that go on.
+  void describe(nlohmann::json& status, std::vector<std::string>& warnings) const;
+
+ private:
+  [[nodiscard]] Duration intake_time(const TrainTimes& times) const;
+  // True if the train is late.
+  bool observe(const TrainTimes& times, const TrainWaits& waits);
+  void review();
+  [[nodiscard]] std::vector<Delay> diagnose(const Observations& seen) const;
+  [[nodiscard]] std::vector<NodeId> pausing(const Observations& seen) const;
+  [[nodiscard]] bool falls_behind() const;
+  [[nodiscard]] std::vector<Delay> made_up_limps() const;
+  void note_in_runs();
+
+  Host& host_;
+  const Config& config_;
+  const HallView& view_;
+  CatalogKeeper& keeper_;
+  std::deque<Observations> steps_{1};  // Oldest first. The last is filling.
+  Instant step_began_ = host_.now();
+  std::map<NodeId, Duration> paused_;          // As each has last reported.
+  std::map<unsigned, Duration> intake_times_;  // By builder.
+  std::optional<Duration> usual_intake_time_;
+  std::vector<Delay> suspected_;  // At the last review.
+  std::vector<Delay> delays_;     // Those that two reviews in a row have found.
+};
+
+}  // namespace trainline

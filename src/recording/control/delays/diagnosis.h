@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "control/delays/observations.h"
+#include "control/hall_view.h"
+
+namespace trainline {
+
+// These give a Delay its phase, node and cause. See journal/where-the-time-goes.md.
+
+// For observations that have late trains. `pausing` has the node that paused most first.
+Delay why_late(const Observations& seen, std::span<const NodeId> pausing, const HallView& view);
+
+// One for each role, of pauses that the hall has made up for.
+std::vector<Delay> held_up_by(std::span<const NodeId> pausing, const Observations& seen);
+
+// Whether the node or the builders lack CPU. Its link and its disk then seem slow, but are not.
+bool waits_for_cpu(unsigned storage_node, const HallView& view);
+
+}  // namespace trainline

@@ -1,0 +1,180 @@
+// The hall says where its trains' time goes, and names what holds them up.
+
+#include "catalog/phase_names.h"
+#include "catalog/phase_sums.h"
+#include "sim/limps.h"
+#include "sim/script.h"
+
+namespace trainline::sim {
+namespace {
+
+using testing::AnyOf;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using enum TrainPhase;
+
+constexpr unsigned kTrains = 100;
+
+class Delays : public Script {
+ protected:
+  // A train needs `intake` to enter a builder.
+  void open_hall(Duration intake = 20ms, unsigned builders = 4) {
+    Plan plan = small_hall();
+    plan.config.detector.shape = {.modules = 4, .frames = 4, .rows = 16, .cols = 32};
+    const std::uint64_t train_bytes = plan.config.detector.shape.train_bytes();
+    plan.config.detector.buffer = std::max<Duration>(4s, 4 * intake);
+    plan.config.hall.builders = builders;
+    plan.config.hall.storage = 4;
+    plan.config.hall.trains_per_file = 64;
+    plan.config.hall.builder_memory_bytes = 100 * train_bytes;
+    plan.config.hall.storage_memory_bytes = 100 * train_bytes;
+    plan.config.network.port_queue_bytes = 2048;
+    plan.network.latency = 100us;
+    plan.job_time = 200us;
+    hall = &open(plan);
+    const auto& sample = start(2);
+    rest();
+    piece_bytes_ = static_cast<double>(sample.stored_bytes) / 2 / 4;
+    for (const NodeId node : all(Role::builder))
+      hall->machine(node).byte_time = per_piece(intake / 4);
+  }
+  [[nodiscard]] Duration per_piece(Duration time) const {
+    return from_seconds(to_seconds(time) / piece_bytes_);
+  }
+  Fault narrow(const std::vector<NodeId>& nodes, Duration piece_time) {
+    for (const NodeId node : nodes) hall->machine(node).byte_time = per_piece(piece_time);
+    return {[this, nodes] {
+      for (const NodeId node : nodes) hall->machine(node).byte_time = {};
+    }};
+  }
+
+  // Gives what the run says 5 s into the fault. The run must say the same once it has finished.
+  Delay named_for(const std::function<Fault()>& begin) {
+    const auto& run = start(kTrains);
+    until_trigger(run.first + 15);
+    const Fault fault = begin();
+    hall->wait(5s);
+    const std::vector<Delay> delays = run.phases.delays;
+    status = warnings(Role::control);
+    fault.heal();
+    rest();
+    if (delays.empty()) throw std::runtime_error("nothing was named");
+    for (const Delay& delay : run.phases.delays) {
+      EXPECT_EQ(delay.node.role, delays[0].node.role) << present_text(delay);
+      EXPECT_EQ(delay.cause, delays[0].cause) << present_text(delay);
+      EXPECT_TRUE(delay.is_shared || delays[0].is_shared || delay.node == delays[0].node)
+          << present_text(delay);
+    }
+    EXPECT_FALSE(run.phases.delays.empty());
+    EXPECT_THAT(status, HasSubstr(role_name(delays[0].node.role)));
+    return delays[0];
+  }
+
+  Hall* hall = nullptr;
+  std::string status;
+
+ private:
+  double piece_bytes_ = 0;
+};
+
+TEST_P(Delays, TheFiguresAreThoseOfTheLedger) {
+  open_hall();
+  hall->machine(storage_node(2)).disk_delay = 30ms;
+  const auto& run = start(kTrains);
+  until([&] { return run.all_decided(); });
+  hall->machine(storage_node(2)).disk_delay = {};
+  std::vector<Duration> times;
+  for (TrainId train = run.first; train <= run.last.value(); ++train) {
+    times.push_back(verdict(run, train).decided_at - run.settings.beat.trigger_of(train));
+  }
+  std::ranges::sort(times);
+  const auto figures = [&](TrainPhase phase) {
+    return figures_of(run.phases.records.at(raw(phase)));
+  };
+  EXPECT_EQ(figures(saved).trains, kTrains);
+  EXPECT_EQ(figures(saved).max, times.back());
+  EXPECT_NEAR(to_seconds(figures(saved).p50) / to_seconds(times[49]), 1, 0.032);
+  EXPECT_NEAR(to_seconds(figures(saved).p99) / to_seconds(times[98]), 1, 0.032);
+  EXPECT_NEAR(to_seconds(figures(transfer).p50), 0.020, 0.010);
+  EXPECT_GT(figures(storage).p50, 25ms);
+  EXPECT_EQ(figures(storage).slowest, storage_node(2));
+  rest();
+}
+
+TEST_P(Delays, AHealthyHallIsNotWarnedOf) {
+  open_hall();
+  const auto& run = start(GetParam() == 0 ? 6000 : 300);
+  rest();
+  EXPECT_THAT(run.phases.delays, IsEmpty());
+}
+
+TEST_P(Delays, TrainsThatNeedSecondsToEnterABuilderAreNotLate) {
+  open_hall(2s, 32);
+  const auto& run = start(200);
+  rest();
+  EXPECT_GT(figures_of(run.phases.records.at(raw(saved))).p50, 1500ms);
+  for (const Delay& delay : run.phases.delays) ADD_FAILURE() << present_text(delay);
+}
+
+TEST_P(Delays, AFrontEndsSlowLinkIsNamed) {
+  open_hall();
+  const NodeId slow = frontend_node(GetParam() % 4);
+  const Delay delay = named_for([&] { return narrow({slow}, 300ms); });
+  EXPECT_EQ(delay.phase, transfer);
+  EXPECT_EQ(delay.node, slow);
+  EXPECT_EQ(delay.cause, DelayCause::link);
+  EXPECT_TRUE(delay.is_late && !delay.is_shared);
+}
+
+TEST_P(Delays, SlowStorageLinksAreNamed) {
+  open_hall();
+  const Delay delay = named_for([&] { return narrow(all(Role::storage), 200ms); });
+  EXPECT_EQ(delay.phase, storage);
+  EXPECT_EQ(delay.node.role, Role::storage);
+  EXPECT_EQ(delay.cause, DelayCause::link);
+  EXPECT_TRUE(delay.is_shared && delay.falls_behind);
+}
+
+TEST_P(Delays, ASlowDiskIsNamed) {
+  open_hall();
+  const Delay delay = named_for([&] { return narrow_disk(*hall, 1, per_piece(300ms)); });
+  EXPECT_EQ(delay.phase, storage);
+  EXPECT_EQ(delay.node, storage_node(1));
+  EXPECT_EQ(delay.cause, DelayCause::disk);
+}
+
+TEST_P(Delays, APausingBuilderOrFrontEndIsNamed) {
+  open_hall();
+  for (const NodeId node : {builder_node(GetParam() % 4), frontend_node(GetParam() % 4)}) {
+    for (const Duration length : {400ms, 1500ms}) {
+      const Delay delay = named_for([&] {
+        return recurring(
+            *hall, [this, node] { return pause(*hall, node); }, length, 200ms);
+      });
+      EXPECT_EQ(delay.node, node);
+      EXPECT_EQ(delay.cause, DelayCause::pauses);
+      if (node.role == Role::frontend) {
+        EXPECT_THAT(delay.phase, AnyOf(offer, transfer));
+      }
+    }
+  }
+}
+
+TEST_P(Delays, AShortCpuIsNamed) {
+  open_hall();
+  const auto delay_builders = [this](Duration time) {
+    for (const NodeId node : all(Role::builder)) hall->machine(node).compute_delay = time;
+  };
+  const Delay delay = named_for([&] {
+    delay_builders(500ms);
+    return Fault{[&] { delay_builders({}); }};
+  });
+  EXPECT_EQ(delay.node.role, Role::builder);
+  EXPECT_EQ(delay.cause, DelayCause::cpu);
+  EXPECT_THAT(status, testing::Not(HasSubstr("slow")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, Delays, kScriptSeeds);
+
+}  // namespace
+}  // namespace trainline::sim
