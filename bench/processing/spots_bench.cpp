@@ -24,8 +24,8 @@ int main(int count, char** words) try {
       if (find_spots(frame, cols, {}, path) != spots) throw std::logic_error("the spots changed");
     }
     const double seconds = static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC / times;
-    fmt::print("{:8} {} spots, {:.3f} ms, {:.2f} GB/s\n", simd_path_name(path),
-               spots.value().size(), seconds * 1e3, static_cast<double>(bytes) / seconds / 1e9);
+    fmt::print("{:8} {} spots, {:.3f} ms, {:.2f} GB/s\n", simd_path_name(path), spots.spots.size(),
+               seconds * 1e3, static_cast<double>(bytes) / seconds / 1e9);
   }
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());

@@ -17,6 +17,12 @@ class Settings:
     dispersion: float = 6
 
 
+@dataclass(frozen=True)
+class Found:
+    spots: Array  # The row, column, photons and pixels of each.
+    is_crowded: bool = False
+
+
 def _window_sums(values: Array, reach: int) -> Array:
     side = 2 * reach + 1
     table: Array = np.zeros([size + side for size in values.shape], np.int64)
@@ -42,8 +48,15 @@ def _groups(pixels: Array) -> list[Array]:
     return groups
 
 
-def find_spots(counts: Array, good: Array, settings: Settings) -> Array | None:
-    """Row, column, photons and pixels of each spot in one module's frame. None if it is crowded."""
+def _borrowed_background(counts: Array, outer: Array, col: int) -> float:
+    """From one row's pixels."""
+    before, after = counts[:col][outer[:col]], counts[col:][outer[col:]]
+    nearest = np.concatenate([before[-16:], after[:16]])
+    return float(nearest.sum() / max(len(nearest), 1))
+
+
+def find_spots(counts: Array, good: Array, settings: Settings) -> Found:
+    """In one module's frame."""
     counts = np.where(good, counts, 0).astype(np.int64)
     capped = np.minimum(counts, 6000)
     n, total, squares = (_window_sums(it, 3) for it in (good, capped, capped**2))
@@ -52,12 +65,15 @@ def find_spots(counts: Array, good: Array, settings: Settings) -> Array | None:
     uneven = (excess > 0) & (excess**2 > limit) | (total >= 3000 * n)
     inner = good & (_window_sums(good & ~uneven, 2) == 0)
     if not inner.any():
-        return np.empty((0, 4))
+        return Found(np.empty((0, 4)))
     if 2 * inner.sum() > good.sum():
-        return None
+        return Found(np.empty((0, 4)), is_crowded=True)
     outer = good & ~inner
     around = _window_sums(outer, 5)
     background = _window_sums(counts * outer, 5) / np.maximum(around, 1)
+    lacking = np.argwhere(inner & (counts > 0) & (around < 5))
+    for row, col in lacking:
+        background[row, col] = _borrowed_background(counts[row], outer[row], col)
     signal = counts - background
     strong = inner & (signal > 0) & (signal**2 >= settings.sigma**2 * background)
     spots = []
@@ -67,7 +83,7 @@ def find_spots(counts: Array, good: Array, settings: Settings) -> Array | None:
         if len(rows) + is_sharp >= settings.pixels:
             middle = [np.average(it, weights=weights) for it in (rows, cols)]
             spots.append([*middle, weights.sum(), len(rows)])
-    return np.array(spots).reshape(-1, 4)
+    return Found(np.array(spots).reshape(-1, 4), is_crowded=len(lacking) > 0)
 
 
 def is_audited(train: int, pulse: int, percent: float) -> bool:
@@ -75,12 +91,12 @@ def is_audited(train: int, pulse: int, percent: float) -> bool:
     return (turn >> 32) * 10**6 >> 32 < round(percent * 10**4)
 
 
-def decide(modules: list[Array | None], lacks_one: bool, audited: bool, settings: Settings) -> str:
+def decide(modules: list[Found], lacks_one: bool, audited: bool, settings: Settings) -> str:
     """The reason for a frame, given what `find_spots` made of each module that is there."""
-    if sum(len(it) for it in modules if it is not None) >= settings.spots:
+    if sum(len(it.spots) for it in modules) >= settings.spots:
         return "hit"
     if lacks_one:
         return "module missing"
-    if any(it is None for it in modules):
+    if any(it.is_crowded for it in modules):
         return "crowded"
     return "audit" if audited else "blank"

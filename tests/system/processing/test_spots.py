@@ -79,10 +79,10 @@ def check_decisions(hall, run, data, constants, modules=None, mapper=map):
                 seen = [spots[module][at] for module in modules]
                 audited = model.is_audited(train, at, run["also_keep"])
                 reasons.append(model.decide(seen, len(seen) < shape.modules, audited, tuning))
-                counts.append(sum(map(len, seen)))
+                counts.append(sum(len(it.spots) for it in seen))
                 for module in modules:
                     lists[module] += [
-                        [train, at, *spot] for spot in np.float32(spots[module][at]).tolist()
+                        [train, at, *spot] for spot in np.float32(spots[module][at].spots).tolist()
                     ]
     reasons = np.array(reasons).reshape(-1, shape.frames)
     for module in modules:
@@ -281,6 +281,19 @@ def test_a_bad_readout_is_kept_and_broad_spots_are_a_hit(rig, tmp_path):
     data = judged_by_a_hall(rig, tmp_path, words[:, None], constants, **JUNGFRAU)
     last = "audit" if noted(data, 0, "frames.audited")[3] else "blank"
     assert list(REASONS[noted(data, 0, "frames.reason")]) == ["hit", *["bad readout"] * 2, last]
+
+
+def test_close_spots_are_counted_and_too_few_of_them_do_not_prove_a_blank(rig, tmp_path):
+    rows, cols = np.ogrid[:256, :256]
+    peaks = 50 * np.exp(-((rows % 7 - 3) ** 2 + (cols % 7 - 3) ** 2) / 1.28)
+    light = [3 + peaks * (np.maximum(rows, cols) < 7 * side) for side in (7, 3)]
+    counts, good = np.random.default_rng(1).poisson(light), np.ones((256, 256), bool)
+    frames = (1000 + 4 * counts[:, None]).astype("u2")
+    data = judged_by_a_hall(rig, tmp_path, frames, flat_constants(1000, 4, ~good))
+    assert list(REASONS[noted(data, 0, "frames.reason")]) == ["hit", "crowded"]
+    assert list(noted(data, 0, "frames.spots")) == [49, 9]
+    wanted = np.concatenate([model.find_spots(it, good, model.Settings()).spots for it in counts])
+    np.testing.assert_allclose(noted(data, 0, "spots.photons"), wanted[:, 2], atol=0.01)
 
 
 def share_found(data, frame, wanted):

@@ -19,10 +19,15 @@ struct Image {
   void add_square(std::size_t row, std::size_t col, unsigned photons) {
     for (const unsigned i : {0, 1, 2, 3}) at(row + i / 2, col + i % 2) += photons;
   }
-  [[nodiscard]] std::optional<std::vector<Spot>> spots() const {
+  [[nodiscard]] FoundSpots search() const {
     auto found = find_spots(counts, cols, {}, SimdPath::portable);
     for (const SimdPath path : simd_paths()) EXPECT_EQ(find_spots(counts, cols, {}, path), found);
     return found;
+  }
+  [[nodiscard]] std::vector<Spot> spots() const {
+    FoundSpots found = search();
+    EXPECT_FALSE(found.doubt);
+    return found.spots;
   }
 
   std::size_t cols;
@@ -31,7 +36,7 @@ struct Image {
 
 TEST(SpotFinder, FindsNothingInShotNoiseOfAnyStrength) {
   for (const double background : {0.01, 1.5, 40.0, 2000.0}) {
-    EXPECT_EQ(Image(300, 500, background).spots().value().size(), 0U) << background;
+    EXPECT_EQ(Image(300, 500, background).spots().size(), 0U) << background;
   }
 }
 
@@ -42,19 +47,19 @@ TEST(SpotFinder, FindsSpotsInTheCornersOfFramesOfAnySize) {
     for (const int row : {0, rows - 2}) {
       for (const int col : {0, cols - 2}) image.add_square(row, col, 200);
     }
-    const std::vector<Spot> spots = image.spots().value();
+    const std::vector<Spot> spots = image.spots();
     ASSERT_EQ(spots.size(), 4U) << cols;
     EXPECT_NEAR(spots.back().row, rows - 1.5, 0.05);
     EXPECT_NEAR(spots.back().col, cols - 1.5, 0.05);
     EXPECT_NEAR(spots.back().photons, 800, 20);
   }
-  EXPECT_EQ(Image(1, 1, 1.5).spots().value().size(), 0U);
+  EXPECT_EQ(Image(1, 1, 1.5).spots().size(), 0U);
 }
 
 TEST(SpotFinder, FindsASpotOnceInWhicheverRowOfALargeFrameItIs) {
   Image image(400, 2100, 1.5);
   for (unsigned row = 0; row < 399; ++row) image.add_square(row, row * 47 % 2098, 100);
-  const std::vector<Spot> spots = image.spots().value();
+  const std::vector<Spot> spots = image.spots();
   ASSERT_EQ(spots.size(), 399U);
   for (const Spot& spot : spots) EXPECT_NEAR(spot.photons, 400, 30);
 }
@@ -65,7 +70,7 @@ TEST(SpotFinder, TakesAHotPixelForNoSpotAndSeesOneBesideAMask) {
   image.at(10, 11) = 9;
   image.add_square(40, 40, 50);
   for (unsigned row = 0; row < 64; ++row) image.at(row, 42) = kUnknownCount;
-  const std::vector<Spot> spots = image.spots().value();
+  const std::vector<Spot> spots = image.spots();
   ASSERT_EQ(spots.size(), 1U);
   EXPECT_NEAR(spots[0].row, 40.5, 0.2);
 }
@@ -73,8 +78,30 @@ TEST(SpotFinder, TakesAHotPixelForNoSpotAndSeesOneBesideAMask) {
 TEST(SpotFinder, DoesNotJudgeAFrameWithoutABackground) {
   Image wrong_gain(64, 64, 1.5);
   for (std::uint16_t& count : wrong_gain.counts) count *= 10;
-  EXPECT_FALSE(wrong_gain.spots());
-  EXPECT_FALSE(Image(64, 64, 30000).spots());
+  const FoundSpots crowded{.doubt = FrameReason::crowded};
+  EXPECT_EQ(wrong_gain.search(), crowded);
+  EXPECT_EQ(Image(64, 64, 30000).search(), crowded);
+}
+
+TEST(SpotFinder, TellsCloseSpotsApartAndDoubtsItsCountWhereTheyLeaveNoBackground) {
+  for (const unsigned apart : {4, 5, 6, 7, 8, 9, 10, 12}) {
+    for (const unsigned corner : {0, 100}) {
+      Image image(256, 256, 3);
+      for (unsigned i = 0; i < 49; ++i) {
+        image.add_square(corner + i / 7 * apart, corner + i % 7 * apart, 50);
+      }
+      const auto [spots, doubt] = image.search();
+      EXPECT_EQ(spots.size(), 49U) << apart;
+      for (const Spot& spot : spots) EXPECT_NEAR(spot.photons, 200, 30) << apart;
+      EXPECT_EQ(doubt == FrameReason::crowded, apart <= 8) << apart;
+    }
+  }
+}
+
+TEST(SpotFinder, DoubtsAFrameWithRowsThatHaveNoBackgroundAtAll) {
+  Image image(256, 64, 3);
+  for (unsigned i = 0; i < 45; ++i) image.add_square(100 + i / 9 * 7, 3 + i % 9 * 7, 50);
+  EXPECT_EQ(image.search().doubt, FrameReason::crowded);
 }
 
 TEST(FrameNotes, TravelInAPieceThatHasNoFrames) {

@@ -379,6 +379,14 @@ FrameSums Corrector::correct(std::span<const std::byte> frame, unsigned position
   return sums;
 }
 
+std::vector<FrameSums> Corrector::correct_together(std::span<const RawFrame> frames) const {
+  std::vector<FrameSums> sums;
+  for (const RawFrame& it : frames) {
+    sums.push_back(correct(it.words, it.position, it.corrected, it.photons, it.cell, it.mode));
+  }
+  return sums;
+}
+
 void Corrector::render(std::span<const std::byte> frame, unsigned position, std::span<float> out,
                        std::optional<unsigned> cell, GainMode mode) const {
   const Shape& shape = plan_.shape;

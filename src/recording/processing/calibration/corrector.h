@@ -27,11 +27,22 @@ struct FrameSums {
   bool operator==(const FrameSums&) const = default;
 };
 
+// A frame to correct, and where its values go. Corrector::correct explains each part.
+struct RawFrame {
+  std::span<const std::byte> words;
+  unsigned position = 0;
+  std::optional<unsigned> cell;
+  GainMode mode;
+  std::span<std::int16_t> corrected;
+  std::span<std::uint16_t> photons;
+};
+
 // Of thresholds that an earlier release measured. Its own runs take them as they are.
 enum class OldThresholds : std::uint8_t { checked, as_they_are };
 
 // Corrects and measures one module's frames (docs/guide/processing.md has the arithmetic). It works
 // on one row of chips at a time, which stays in L1 cache. Every path gives the same results.
+// Making one takes a pass over the constants. Any number of threads may then use it at once.
 class Corrector {
  public:
   // `stored` decides which values are too large.
@@ -46,6 +57,9 @@ class Corrector {
                                   std::span<std::int16_t> corrected = {},
                                   std::span<std::uint16_t> photons = {},
                                   std::optional<unsigned> cell = {}, GainMode mode = {}) const;
+  // The same for each frame. Frames that need the same constants take each tile in turn, so that
+  // the constants come from memory only once. Eight frames get nearly all of that gain.
+  [[nodiscard]] std::vector<FrameSums> correct_together(std::span<const RawFrame> frames) const;
   // The raw frame in photons, neither rounded nor freed of common mode. NaN marks a pixel that is
   // bad or saturated.
   void render(std::span<const std::byte> frame, unsigned position, std::span<float> out,

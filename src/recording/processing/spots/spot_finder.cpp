@@ -33,6 +33,10 @@ constexpr Index kBandPixels = 2048;  // What is worked on at a time, in L1 cache
 constexpr std::uint16_t kCap = 6000;
 // One int32 sums both the counts of a window and, from this bit on, its good pixels.
 constexpr int kGoodBit = 20;
+// With fewer pixels for its background, a candidate cannot be judged, and borrows up to so many on
+// each side from its row.
+constexpr unsigned kLeastBackgroundPixels = 5;
+constexpr unsigned kBorrowedPixels = 16;
 constexpr double kLeastSharpPhotons = 15;
 
 constexpr Index round_up(Index value, Index unit) { return (value + unit - 1) / unit * unit; }
@@ -258,12 +262,38 @@ class Backgrounds {
     const Index middle = at - first_;
     const std::uint32_t sum =
         before_[middle + kBackgroundReach + 1] - before_[middle - kBackgroundReach];
-    return static_cast<double>(sum % kOnePixel) / std::max(sum / kOnePixel, 1U);
+    if (sum / kOnePixel >= kLeastBackgroundPixels) return mean_of(sum);
+    if (at >= borrowed_until_) borrow(at);
+    return mean_of(borrowed_);
   }
+
+  [[nodiscard]] bool has_borrowed() const { return borrowed_until_ != 0; }
 
  private:
   static constexpr Index kWidth = 32;
   static constexpr std::uint32_t kOnePixel = 1 << 24;  // Sums count their pixels in the top byte.
+
+  static double mean_of(std::uint32_t sum) {
+    return static_cast<double>(sum % kOnePixel) / std::max(sum / kOnePixel, 1U);
+  }
+
+  void borrow(Index at) {
+    const Index col = (at - canvas_.first()) % canvas_.stride;
+    const auto row = std::span(canvas_.counts).subspan(at - col, canvas_.cols);
+    const auto is_good = [](std::uint16_t count) { return count != kUnknownCount; };
+    const auto add_nearest = [&](auto next, auto end) {
+      for (unsigned taken = 0; next != end && taken < kBorrowedPixels; ++next) {
+        if (!is_good(*next)) continue;
+        borrowed_ += *next + kOnePixel;
+        ++taken;
+      }
+    };
+    const auto before = row.first(col), after = row.subspan(col);
+    borrowed_ = 0;
+    add_nearest(before.rbegin(), before.rend());
+    add_nearest(after.begin(), after.end());
+    borrowed_until_ = at + (std::ranges::find_if(after, is_good) - after.begin());
+  }
 
   TRAINLINE_INLINE void sum_from(Index first) {
     first_ = first;
@@ -282,10 +312,13 @@ class Backgrounds {
   const Canvas& canvas_;
   Index first_ = -kWidth;
   std::array<std::uint32_t, kWidth + 1> before_{};  // The sum of the columns before each.
+  std::uint32_t borrowed_ = 0;
+  Index borrowed_until_ = 0;  // The places before this have the same nearest pixels.
 };
 
 struct Census {
   std::size_t good = 0, candidates = 0;  // Pixels.
+  bool lacks_background = false;         // Some candidate does.
 };
 
 // Of the stripe's own pixels.
@@ -293,8 +326,7 @@ TRAINLINE_INLINE Census find_strong(Canvas& canvas, const SpotTuning& tuning,
                                     std::vector<Candidate>& pixels) {
   find_even(canvas, tuning.dispersion);
   pixels.clear();
-  const Census census{list_candidates(canvas, canvas.own_first, canvas.own_end, pixels),
-                      pixels.size()};
+  Census census{list_candidates(canvas, canvas.own_first, canvas.own_end, pixels), pixels.size()};
   list_candidates(canvas, canvas.first(), canvas.own_first, pixels);
   list_candidates(canvas, canvas.own_end, canvas.end(), pixels);
   for (const Candidate& pixel : pixels) canvas.counts[pixel.at] = kUnknownCount;
@@ -308,6 +340,7 @@ TRAINLINE_INLINE Census find_strong(Canvas& canvas, const SpotTuning& tuning,
     strong += pixel.exceeds(tuning.sigma) ? 1 : 0;
   }
   pixels.resize(strong);
+  census.lacks_background = backgrounds.has_borrowed();
   return census;
 }
 
@@ -383,9 +416,9 @@ std::vector<Spot> spots_of(std::span<const Candidate> pixels, Index stride, Inde
 
 }  // namespace
 
-std::optional<std::vector<Spot>> find_spots(std::span<const std::uint16_t> counts, std::size_t cols,
-                                            const SpotTuning& tuning, SimdPath path,
-                                            std::span<const std::size_t> uncounted) {
+FoundSpots find_spots(std::span<const std::uint16_t> counts, std::size_t cols,
+                      const SpotTuning& tuning, SimdPath path,
+                      std::span<const std::size_t> uncounted) {
   check(cols != 0 && counts.size() % cols == 0, "rows are whole");
   thread_local Canvas canvas;
   thread_local std::vector<Candidate> pixels, strong;
@@ -404,11 +437,13 @@ std::optional<std::vector<Spot>> find_spots(std::span<const std::uint16_t> count
     canvas.own_end = origin + std::min(own + step, rows) * canvas.stride;
     canvas.most_candidates = counts.size() / 2 - all.candidates;
     const Census census = kPaths.at(raw(path))(canvas, tuning, pixels);
-    all = {all.good + census.good, all.candidates + census.candidates};
+    all = {all.good + census.good, all.candidates + census.candidates,
+           all.lacks_background || census.lacks_background};
     for (const Candidate& pixel : pixels) strong.emplace_back(pixel).at -= origin;
   }
-  if (2 * all.candidates > all.good) return std::nullopt;
-  return spots_of(strong, canvas.stride, width, tuning, uncounted);
+  if (2 * all.candidates > all.good) return {.doubt = FrameReason::crowded};
+  return {spots_of(strong, canvas.stride, width, tuning, uncounted),
+          all.lacks_background ? std::optional(FrameReason::crowded) : std::nullopt};
 }
 
 void keep_strongest(std::vector<Spot>& spots, std::size_t most) {

@@ -6,7 +6,6 @@
 #include "base/panels.h"
 #include "processing/calibration/constants.h"
 #include "processing/calibration/stage_correction.h"
-#include "processing/spots/spot_finder.h"
 
 namespace trainline {
 namespace {
@@ -63,11 +62,10 @@ FoundSpots SpotSearch::find(std::span<const std::byte> frame, Pulse pulse, GainM
     }
   }
   for (const std::size_t pixel : masked_) counts[pixel] = kUnknownCount;
-  auto spots =
+  FoundSpots found =
       find_spots(counts, corrector_.plan().shape.cols, tuning_, best_simd_path(), uncounted);
-  if (!spots) return {.doubt = FrameReason::crowded};
-  return {std::move(*spots),
-          unread > most_unread ? std::optional(FrameReason::bad_readout) : std::nullopt};
+  if (!found.doubt && unread > most_unread) found.doubt = FrameReason::bad_readout;
+  return found;
 }
 
 }  // namespace trainline

@@ -1,21 +1,17 @@
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/geometry.h"
 #include "base/pulses.h"
 #include "processing/calibration/corrector.h"
+#include "processing/spots/spot_finder.h"
 
 namespace trainline {
 
-struct FoundSpots {
-  std::vector<Spot> spots;
-  std::optional<FrameReason> doubt;  // Why the frame may have more.
-};
-
 // Finds the spots in one module's frames, with its bad pixels and the edges of its chips left out.
+// Any number of threads may use one at once.
 class SpotSearch {
  public:
   SpotSearch(Corrector corrector, Sensor sensor, const SpotTuning& tuning);
