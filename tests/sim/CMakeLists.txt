@@ -12,6 +12,7 @@ add_library(sim_main OBJECT main.cpp)
 target_link_libraries(sim_main PUBLIC trainline_sim CLI11::CLI11)
 add_executable(simulate)
 target_link_libraries(simulate PRIVATE sim_main)
+add_subdirectory(full_hall)
 
 file(GLOB scripts CONFIGURE_DEPENDS *_test.cpp)
 add_executable(test_sim ${scripts})
