@@ -55,6 +55,8 @@ install(SCRIPT cmake/LibraryLicenses.cmake COMPONENT libraries EXCLUDE_FROM_ALL)
 
 install(FILES packaging/trainline.service packaging/trainline@.service
         DESTINATION /lib/systemd/system COMPONENT system EXCLUDE_FROM_ALL)
+install(FILES packaging/30-trainline.conf
+        DESTINATION /usr/lib/sysctl.d COMPONENT system EXCLUDE_FROM_ALL)
 install(CODE [[
   set(usr $ENV{DESTDIR}/usr)
   file(MAKE_DIRECTORY ${usr}/bin ${usr}/share/doc ${usr}/share/bash-completion/completions)

@@ -12,10 +12,12 @@
 #include <array>
 #include <cstring>
 #include <thread>
+#include <utility>
 
 #include "base/descriptor.h"
 #include "config/addresses.h"
 #include "sources/jungfrau_packet.h"
+#include "udp/priority.h"
 
 namespace trainline {
 namespace {
@@ -32,6 +34,8 @@ constexpr int kIdlePollMs = 50;
 constexpr Duration kLongestBurst = 100ms;
 constexpr unsigned kReadsPerTurn = 64;
 constexpr unsigned kMostReads = 4096;  // Between naps.
+// The intake may go without a core for so long. See journal/socket-buffer.md.
+constexpr Duration kSocketLasts = 100ms;
 constexpr std::size_t kLeastSocketBytes = 4 << 20;
 constexpr std::size_t kMostSocketBytes = 1'000'000'000;
 constexpr std::size_t kSpareTrains = 2;
@@ -86,7 +90,10 @@ class Receiver {
   void receive_burst() {
     if (::poll(polled_.data(), polled_.size(), kIdlePollMs) <= 0) return;
     const Instant until = now() + kLongestBurst;
-    while (drain() && now() < until) std::this_thread::sleep_for(kNap);
+    while (drain()) {
+      std::this_thread::sleep_for(kNap);
+      if (now() >= until) return;
+    }
     note_last_drops();
   }
 
@@ -120,6 +127,7 @@ class Receiver {
     std::uint32_t datagram_bytes = bytes;
     sockaddr_in to = addresses_[port];
     bool was_fragmented = false;
+    drops_.at(port) = 0;  // The kernel leaves out a count of 0.
     for (cmsghdr* it = CMSG_FIRSTHDR(&message); it != nullptr; it = CMSG_NXTHDR(&message, it)) {
       std::uint32_t value = 0;
       std::memcpy(&value, CMSG_DATA(it), sizeof value);
@@ -133,22 +141,21 @@ class Receiver {
       }
     }
     const Instant arrived = now();
-    log_.append({arrived, bytes, datagram_bytes, drops_[0] + drops_[1], port,
+    log_.append({arrived, bytes, datagram_bytes, drops_.at(port), port,
                  origins_.of(from, to, datagram_bytes, was_fragmented, arrived)});
     return true;
   }
 
-  // No packet tells of those that were dropped after it.
+  // No packet tells of those that were dropped after it. The sockets must be empty.
   void note_last_drops() {
-    const auto before = drops_;
     for (unsigned port = 0; port < sockets_.size(); ++port) {
       std::array<std::uint32_t, SK_MEMINFO_VARS> figures{};
       socklen_t size = sizeof figures;
-      if (::getsockopt(sockets_[port].get(), SOL_SOCKET, SO_MEMINFO, figures.data(), &size) == 0) {
-        drops_.at(port) = figures[SK_MEMINFO_DROPS];
+      if (::getsockopt(sockets_[port].get(), SOL_SOCKET, SO_MEMINFO, figures.data(), &size) == 0 &&
+          std::exchange(drops_.at(port), figures[SK_MEMINFO_DROPS]) != figures[SK_MEMINFO_DROPS]) {
+        log_.append({.arrived = now(), .drops = drops_.at(port), .port = port});
       }
     }
-    if (drops_ != before) log_.append({.arrived = now(), .drops = drops_[0] + drops_[1]});
   }
 
   const PacketLog& log_;
@@ -169,19 +176,25 @@ IntakeSettings IntakeSettings::of(const Config& config, unsigned module) {
                             detector.shape.frames * jungfrau::kPacketBytes;
   const std::size_t usual = burst * (detector.slots() + kSpareTrains);
   const std::size_t logged = std::clamp(kSmallLogBytes, usual, usual * kMostSpeedUp);
-  // Two bursts, so that the intake may go without a core for longer than a train's period.
-  IntakeSettings settings{config.node_dir(node),
-                          udp.host.empty() ? listen_host(config, node) : udp.host,
-                          {static_cast<std::uint16_t>(udp.port_of(module, 0))},
-                          std::clamp(2 * burst / udp.ports(), kLeastSocketBytes, kMostSocketBytes),
-                          PacketLog::size_for(logged)};
+  const std::size_t bursts = std::max<std::size_t>(2, kSocketLasts / detector.beat.period);
+  unsigned intakes = 0;
+  for (unsigned other = 0; other < detector.shape.modules; ++other) {
+    if (same_host(config, node, frontend_node(other))) ++intakes;
+  }
+  IntakeSettings settings{
+      config.node_dir(node),
+      udp.host.empty() ? listen_host(config, node) : udp.host,
+      {static_cast<std::uint16_t>(udp.port_of(module, 0))},
+      std::clamp(bursts * burst / udp.ports(), kLeastSocketBytes, kMostSocketBytes),
+      PacketLog::size_for(logged),
+      intakes};
   if (udp.second_port != 0) settings.ports.push_back(udp.port_of(module, 1));
   return settings;
 }
 
 std::vector<std::string> IntakeSettings::arguments() const {
   std::vector<std::string> words{folder, host, std::to_string(socket_bytes),
-                                 std::to_string(log_bytes)};
+                                 std::to_string(log_bytes), std::to_string(intakes)};
   for (const std::uint16_t port : ports) words.push_back(std::to_string(port));
   return words;
 }
@@ -218,7 +231,7 @@ void run_intake(const IntakeSettings& settings) {
   const PacketLog log(memory.get());
   PacketLog::Header& header = log.header();
   header.settings = settings.hash();
-  header.reader_seen = now();
+  header.writer_seen = header.reader_seen = now();
 
   // The lock says that the log is ready, and is let go only once the ports are free again.
   const fs::path path = settings.folder / kLockFile;
@@ -228,11 +241,15 @@ void run_intake(const IntakeSettings& settings) {
     .l_type = F_WRLCK
   };
   if (::fcntl(lock_file.get(), F_SETLK, &lock) != 0) return;
+  Priority priority(settings.intakes);
   while (!header.dismissed && now() - header.reader_seen.load() < kOrphanedAfter) {
     receiver.receive_burst();
     timespec cpu{};
     ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu);
     header.cpu = std::chrono::seconds(cpu.tv_sec) + Duration(cpu.tv_nsec);
+    header.writer_seen = now();
+    priority.review(now(), header.cpu);
+    header.has_priority = priority.is_raised();
   }
 }
 

@@ -20,6 +20,7 @@ struct IntakeSettings {
   std::vector<std::uint16_t> ports;
   std::size_t socket_bytes = 0;  // For each port.
   std::size_t log_bytes = 0;
+  unsigned intakes = 1;  // On this machine.
 
   static IntakeSettings of(const Config& config, unsigned module);
   // The arguments of `trainline intake`.

@@ -22,13 +22,16 @@ class PacketLog {
     std::atomic<Duration> cpu;                // The intake's.
     std::atomic<Instant> reader_seen;
     std::atomic<bool> dismissed;  // The front-end has stopped on purpose.
+    // The fields above keep their places, so that another release's intake can be dismissed.
+    std::atomic<bool> has_priority;
+    std::atomic<Instant> writer_seen;
   };
   // What one read from a socket gave. The kernel may join datagrams of the same size.
   struct Record {
     Instant arrived;
     std::uint32_t bytes = 0;
     std::uint32_t datagram_bytes = 0;
-    std::uint32_t drops = 0;  // By the sockets, so far.
+    std::uint32_t drops = 0;  // By the port's socket, before these datagrams.
     std::uint32_t port = 0;
     Origin origin;
   };

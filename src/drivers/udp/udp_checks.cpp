@@ -42,18 +42,22 @@ std::pair<std::string, int> interface_of(in_addr address) {
 
 }  // namespace
 
+std::optional<UdpFlaw> check_socket_buffer(std::size_t granted, std::size_t needed) {
+  if (granted >= needed) return std::nullopt;
+  return UdpFlaw{
+      fmt::format("a socket may buffer {:.1f} MB, and the detector's packets need {:.1f}",
+                  static_cast<double>(granted) / 1e6, static_cast<double>(needed) / 1e6),
+      fmt::format("Run `sysctl -w net.core.rmem_max={}` as root, add that to /etc/sysctl.conf, and "
+                  "restart the front-end.",
+                  needed)};
+}
+
 std::vector<UdpFlaw> check_udp(const Config& config, unsigned module) {
   const IntakeSettings settings = IntakeSettings::of(config, module);
   std::vector<UdpFlaw> flaws;
-  if (const std::size_t granted = socket_bytes_granted(settings.socket_bytes);
-      granted < settings.socket_bytes) {
-    flaws.push_back(
-        {fmt::format("a socket may buffer {:.1f} MB, and the detector's bursts need {:.1f}",
-                     static_cast<double>(granted) / 1e6,
-                     static_cast<double>(settings.socket_bytes) / 1e6),
-         fmt::format("Run `sysctl -w net.core.rmem_max={}` as root, and add that to "
-                     "/etc/sysctl.conf.",
-                     settings.socket_bytes)});
+  if (auto flaw =
+          check_socket_buffer(socket_bytes_granted(settings.socket_bytes), settings.socket_bytes)) {
+    flaws.push_back(std::move(*flaw));
   }
   const auto [interface, mtu] = interface_of(udp_address(settings.host, 0).sin_addr);
   if (interface.empty()) {

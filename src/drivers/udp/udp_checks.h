@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,9 @@ struct UdpFlaw {
   std::string found;
   std::string fix;
 };
+
+// Nothing if a socket was granted all that the intake asks for.
+std::optional<UdpFlaw> check_socket_buffer(std::size_t granted, std::size_t needed);
 
 // What on this machine would make the module's front-end lose packets.
 std::vector<UdpFlaw> check_udp(const Config& config, unsigned module);

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
+#include <array>
 #include <cstring>
 #include <fstream>
 #include <mutex>
@@ -13,6 +14,7 @@
 #include "base/process.h"
 #include "sources/packet_sorter.h"
 #include "udp/intake_process.h"
+#include "udp/udp_checks.h"
 
 namespace trainline {
 namespace {
@@ -23,6 +25,7 @@ constexpr Duration kIntakeStartsWithin = 60s;
 constexpr Duration kIntakeStopsWithin = 2s;
 constexpr Duration kWarnFor = 60s;
 constexpr Duration kSilentAfter = 500ms;  // On top of two periods.
+constexpr Duration kIntakeStalledAfter = 400ms;
 constexpr unsigned kRecordsPerTurn = 1024;
 
 Instant now() { return std::chrono::steady_clock::now(); }
@@ -82,10 +85,15 @@ class UdpSource final : public Source {
 
   SourceFigures figures() override {
     const std::scoped_lock lock(mutex_);
-    SourceFigures figures{.numbers = {{"intake_cpu_s", to_seconds(intake_cpu_)}},
+    SourceFigures figures{.numbers = {{"intake_cpu_s", to_seconds(intake_cpu_)},
+                                      {"intake_has_priority", has_priority_ ? 1 : 0},
+                                      {"socket_bytes", static_cast<double>(socket_bytes_)}},
                           .complaint = if_absent_.cause};
     for (const Counter& counter : kCounters) {
       figures.numbers[counter.name] = static_cast<double>(counts_.*counter.count);
+    }
+    if (const auto flaw = check_socket_buffer(socket_bytes_, settings_.socket_bytes)) {
+      figures.warnings.push_back(flaw->found + ", so some may be lost; run `trainline doctor`");
     }
     for (const auto& [warning, time] : warned_) {
       if (now() - time < kWarnFor) figures.warnings.push_back(warning);
@@ -101,7 +109,7 @@ class UdpSource final : public Source {
     if (!log_) start_intake();
     log_->header().reader_seen = now();
     position_ = log_->oldest();
-    drops_.reset();
+    drops_ = {};
   }
 
   void start_intake() {
@@ -191,8 +199,9 @@ class UdpSource final : public Source {
 
   void sort(const PacketLog::Entry& entry) {
     const PacketLog::Record& record = entry.record;
-    if (std::exchange(drops_, record.drops).value_or(record.drops) != record.drops) {
-      sorter_.note_drops();
+    const unsigned port = record.port % drops_.size();
+    if (std::exchange(drops_.at(port), record.drops).value_or(record.drops) != record.drops) {
+      sorter_.note_drops(port, record.arrived);
     }
     sorter_.advance(record.arrived);
     if (std::string objection = guard_.objection_to(record.origin); !objection.empty()) {
@@ -242,8 +251,13 @@ class UdpSource final : public Source {
     }
   }
 
+  [[nodiscard]] bool is_intake_stalled() const {
+    const Instant since = now() - kIntakeStalledAfter;  // First, as this thread can stall too.
+    return log_->header().writer_seen.load() < since;
+  }
+
   [[nodiscard]] ReadoutFault why_nothing_comes() const {
-    if (!log_) return {Reason::not_read_out};
+    if (!log_ || is_intake_stalled()) return {Reason::not_read_out};
     if (std::optional<ReadoutFault> fault = sorter_.unusable(now())) return *fault;
     ReadoutFault fault{
         Reason::nothing_came, {}, jungfrau::packets_per_frame(detector_.shape) * frames_};
@@ -271,7 +285,11 @@ class UdpSource final : public Source {
       stranger_warning_ = "it ignores packets from " + std::exchange(stranger_, {});
       warned_[stranger_warning_] = now();
     }
-    if (log_) intake_cpu_ = log_->header().cpu;
+    if (!log_) return;
+    if (is_intake_stalled()) warned_["its intake process is paused, or gets no CPU"] = now();
+    intake_cpu_ = log_->header().cpu;
+    has_priority_ = log_->header().has_priority;
+    socket_bytes_ = log_->header().socket_bytes;
   }
 
   void warn(const std::string& warning) {
@@ -290,7 +308,7 @@ class UdpSource final : public Source {
   pid_t child_ = 0;
   std::uint64_t position_ = 0;
   std::deque<std::pair<Instant, std::uint64_t>> starts_;  // Of the records that the sorter uses.
-  std::optional<std::uint32_t> drops_;
+  std::array<std::optional<std::uint32_t>, 2> drops_;     // By port.
   PacketSorter sorter_;
   Instant heard_ = now();
   std::string stranger_;  // The last whose packets were ignored, until that is published.
@@ -303,6 +321,8 @@ class UdpSource final : public Source {
   ReadoutFault if_absent_;
   PacketCounts counts_;
   Duration intake_cpu_{};
+  bool has_priority_ = false;
+  std::size_t socket_bytes_ = 0;
   std::map<std::string, Instant> warned_;
 
   std::jthread reader_;

@@ -172,6 +172,7 @@ const Registration kIntake([](Commands& commands) {
   command.add_option("host", settings->host)->required();
   command.add_option("socket-bytes", settings->socket_bytes)->required();
   command.add_option("log-bytes", settings->log_bytes)->required();
+  command.add_option("intakes", settings->intakes)->required();
   command.add_option("ports", settings->ports)->required()->expected(1, 2);
 });
 

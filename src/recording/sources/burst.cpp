@@ -28,7 +28,8 @@ bool has_fewer_rows(const DetectorConfig& detector, const Burst& burst, const Bu
   if (!is_even(burst) || band_of(burst) >= expected) return false;
   const bool is_centred =
       2 * (burst.packets[0].first - burst.first_packet) + band_of(burst) == expected;
-  const bool is_again = before != nullptr && is_even(*before) && before->packets == burst.packets;
+  const bool is_again = before != nullptr && !before->saw_drops && is_even(*before) &&
+                        before->packets == burst.packets;
   if (burst.frames.size() > 1) return is_centred || is_again;
   return is_again && (is_centred || 2 * band_of(burst) <= expected);
 }
@@ -134,6 +135,11 @@ std::optional<ReadoutFault> find_fault(const DetectorConfig& detector, const Bur
   const Shape& shape = detector.shape;
   const std::uint64_t frames = burst.frames.size();
   if (burst.contradictory) return ReadoutFault{.cause = "sent packets that contradict each other"};
+  const std::uint32_t expected = jungfrau::packets_per_frame(shape) * burst.length;
+  // Drops can cut a burst to any form, so its form says nothing of how the detector is set up.
+  if (burst.saw_drops && burst.received < expected && !burst.exceeds()) {
+    return ReadoutFault{Reason::packets_missing, kDroppedHere, expected - burst.received};
+  }
   if (burst.has_more_rows() || has_fewer_rows(detector, burst, before)) {
     return other_rows(detector, burst);
   }
@@ -147,7 +153,6 @@ std::optional<ReadoutFault> find_fault(const DetectorConfig& detector, const Bur
     return ReadoutFault{Reason::packets_missing, {}, lost};
   }
   if (has_other_length(burst, before, after)) return other_frame_count(shape, frames, burst.length);
-  const std::uint32_t expected = jungfrau::packets_per_frame(shape) * burst.length;
   if (burst.received < expected) {
     return ReadoutFault{Reason::packets_missing, {}, expected - burst.received};
   }

@@ -38,7 +38,7 @@ struct Burst {
   std::uint32_t outside = 0;           // Those of them that lay outside the frame.
   bool overhangs = false;              // A packet lay just outside the frame.
   bool contradictory = false;
-  bool saw_drops = false;
+  bool saw_drops = false;  // This machine dropped packets as it came. Set as it closes.
   bool stored = false;
   BurstExtent stamps;           // The times in its headers.
   BurstExtent spacings;         // Of those, from one frame to the next. Set as it closes.

@@ -51,6 +51,7 @@ void PacketSorter::add(std::span<const std::byte> datagram, unsigned port, Insta
     cabling_.forget_sender();
   }
   if (!cabling_.accepts(header, port)) return add_stranger(header, port, arrived);
+  drops_.note_packet(port, header.frame);
   if (header.frame == 1 && arrived - heard_ > kMostReordering && !closed_.empty() &&
       closed_.back().frames.first > 1) {
     acquisition_began_ = arrived;
@@ -137,13 +138,10 @@ void PacketSorter::advance(Instant now) {
   }
 }
 
-void PacketSorter::note_drops() {
-  drops_since_last_train_ = true;
-  for (Open& train : open_) train.burst.saw_drops |= train.burst.received < packets_of(train.burst);
-}
-
 void PacketSorter::forget_packets() {
-  note_drops();
+  for (unsigned port = 0; port < detector_.udp.ports(); ++port) {
+    drops_.note_drops_from(closed_.empty() ? 0 : closed_.back().frames.last, port, heard_);
+  }
   open_.clear();
   cutter_.forget_packets();
   strangers_burst_.reset();
@@ -285,7 +283,6 @@ PacketSorter::Open& PacketSorter::open(TrainId id, const Header& header, unsigne
   Burst burst{.id = id,
               .length = length_in_run(id).value_or(length_),
               .began = now,
-              .saw_drops = std::exchange(drops_since_last_train_, false),
               .first_packet = first_packet_};
   if (earlier != open_.rend() && !counts_frames()) {
     const Burst& before = earlier->burst;
@@ -355,6 +352,12 @@ bool PacketSorter::is_plausible(const Burst& burst) const {
   if (closed_.empty()) return open_.empty() || packets * 2 > open_.front().burst.received;
   const Burst& last = closed_.back();
   if (packets * 2 > last.received + last.placeless) return true;
+  // What a full socket kept is read all at once, so only the module's counter tells the time.
+  if (burst.saw_drops && burst.id > last.id && burst.frames.first > last.frames.first) {
+    const std::uint64_t trains = (burst.id - last.id) / detector_.beat.step;
+    const std::uint64_t counted = (burst.frames.first - last.frames.first) / burst.length;
+    if (trains == counted || trains == counted + 1) return true;
+  }
   const std::uint64_t periods = (burst.began - last.began) / detector_.beat.period;
   return burst.id > last.id && (burst.id - last.id) / detector_.beat.step <= periods + 2;
 }
@@ -416,14 +419,16 @@ void PacketSorter::count_gap(const Burst& before, const Burst& burst, Sighting& 
   const std::uint64_t skipped = burst.frames.first - before.frames.last - 1;
   const std::uint64_t absent =
       burst.id > before.id ? (burst.id - before.id - 1) / detector_.beat.step : 0;
-  const bool was_stopped = skipped != 0 && detector_.shape.modules > 1 && !burst.saw_drops &&
+  const bool saw_drops = drops_.hit({before.frames.last + 1, burst.frames.first - 1});
+  const bool was_stopped = skipped != 0 && detector_.shape.modules > 1 && !saw_drops &&
                            is_stop(detector_, skipped + 1, before.stamps.last, burst.stamps.first);
   // The facility's IDs show a loss by themselves, if just as many of them are missing.
   const bool is_loss = !was_stopped || (!counts_frames() && skipped == absent * burst.length);
   sighting.follows_stop = was_stopped && counts_frames();
   sighting.lost_before = is_loss || counts_frames() ? skipped / burst.length : 0;
   if (!is_loss) return;
-  (burst.saw_drops ? counts_.lost_here : counts_.lost_on_wire) +=
+  sighting.follows_drops = saw_drops && sighting.lost_before != 0;
+  (saw_drops ? counts_.lost_here : counts_.lost_on_wire) +=
       std::min(skipped / burst.length, absent) * packets_of(burst);
 }
 
@@ -433,12 +438,12 @@ void PacketSorter::close(Open train) {
     if (it == train.frames.begin()) continue;
     burst.spacings = burst.spacings.with(it->second.stamp - std::prev(it)->second.stamp);
   }
+  burst.saw_drops = drops_.hit(burst.frames);
   Train result{.id = burst.id,
                .sighting = {.arrived = burst.began, .spread = burst.heard - burst.began}};
   result.fault = follow_length(burst) ? fault_of(burst) : ReadoutFault{Reason::wrong_readout};
   if (result.fault && !is_plausible(burst)) {
     counts_.foreign += burst.received;
-    drops_since_last_train_ |= burst.saw_drops;
     return;
   }
   if (!closed_.empty() && burst.frames.size() != 0 && closed_.back().frames.size() != 0 &&
@@ -458,6 +463,7 @@ void PacketSorter::close(Open train) {
       result.frames.push_back(std::move(frame));
     }
   }
+  drops_.forget_before(burst.began - detector_.buffer);
   closed_.push_back(burst);
   if (closed_.size() > kMostClosed) closed_.pop_front();
   sink_(result);

@@ -11,6 +11,7 @@
 
 #include "sources/burst.h"
 #include "sources/burst_cutter.h"
+#include "sources/own_drops.h"
 #include "sources/source.h"
 
 namespace trainline {
@@ -57,8 +58,8 @@ class PacketSorter {
   void add(std::span<const std::byte> datagram, unsigned port, Instant arrived);
   // Every packet that came before `now` has been added. Gives up on trains that have gone quiet.
   void advance(Instant now);
-  // This machine has dropped packets since the last one that was added.
-  void note_drops();
+  // This machine has dropped packets of this port since the last one that was added.
+  void note_drops(unsigned port, Instant now) { drops_.note_drops(port, now); }
   // The datagrams that were added are gone.
   void forget_packets();
   // A run's trains must have its number of frames. Others may have fewer than the configuration
@@ -130,7 +131,7 @@ class PacketSorter {
   std::optional<std::uint64_t> unstamped_from_;  // Every frame since this one has had the time 0.
   std::vector<Run> runs_;                        // Oldest first.
   unsigned length_;                              // The frames of a burst, as far as is known.
-  bool drops_since_last_train_ = false;
+  OwnDrops drops_;
   PacketCounts counts_;
 };
 

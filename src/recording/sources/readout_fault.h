@@ -7,6 +7,10 @@
 
 namespace trainline {
 
+// The cause of missing packets that are no fault of the detector or the wire.
+inline constexpr const char* kDroppedHere =
+    "sent packets while the front-end's own socket or buffer was full";
+
 // Why a front-end does not have its module's frames of a train.
 struct ReadoutFault {
   Reason reason = Reason::bad_readout;

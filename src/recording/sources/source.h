@@ -46,6 +46,7 @@ struct Sighting {
   std::optional<Duration> made_up;  // Likewise: how much of its lateness did not last.
   bool is_id_unconfirmed = false;   // And this, which is as in Evidence.
   std::optional<Duration> to_next;  // And how soon the next trigger followed, if it came early.
+  bool follows_drops = false;       // This machine dropped packets of the trains in `lost_before`.
 };
 
 // The front-end's side. Any thread may call it, but only one at a time.

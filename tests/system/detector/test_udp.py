@@ -136,12 +136,67 @@ def test_the_emulators_faults_give_no_wrong_pixel(rig):
 def test_loss_in_the_socket_is_told_from_loss_on_the_wire(rig):
     hall = udp_hall(rig, SIZES | {"modules": 1, "frames": 64})
     rig.emulate(hall, "--gbit", 0.5)
-    [intake] = {p.pid for p in hall.processes() if b"\0intake\0" in command_line(p.pid)}
+    intake = intake_of(hall)
     os.kill(intake, signal.SIGSTOP)
     wait_for("the socket to overflow", lambda: socket_drops(intake) > 0)
+    expect.warning(hall, "frontend-0", "intake process is paused")
     os.kill(intake, signal.SIGCONT)
     expect.warning(hall, "frontend-0", "its own socket")
     assert hall.cli.status()["frontend-0"]["packets_lost_on_wire"] == 0
+
+
+def test_the_ledger_says_which_trains_the_socket_dropped(rig):
+    hall = udp_hall(rig, SIZES | {"modules": 1, "frames": 1, "rows": 512, "rate_hz": 200})
+    rig.emulate(hall)
+    intake = intake_of(hall)
+    run = hall.record("--trains", 800)
+    run.await_trigger(run.first + 20)
+    for _ in range(4):
+        before = socket_drops(intake)
+        os.kill(intake, signal.SIGSTOP)
+        wait_for("the socket to overflow", lambda before=before: socket_drops(intake) > before + 20)
+        os.kill(intake, signal.SIGCONT)
+        time.sleep(0.1)
+    expect.sound(hall, run)
+
+    lost = [row for row in ledger(hall, run).values() if row["outcome"] != "complete"]
+    assert {row["reason"] for row in lost} == {
+        "packets from the detector are missing; at frontend-0, the detector sent packets while "
+        "the front-end's own socket or buffer was full"
+    }
+    figures = hall.cli.status()["frontend-0"]
+    assert figures["packets_lost_on_wire"] == figures["packets_foreign"] == 0
+    assert figures["packets_lost_in_socket"] >= sum(row["lost_packets"]["0"] for row in lost)
+
+
+def test_an_intake_has_priority_and_its_buffer_where_allowed_and_status_says_if_not(rig):
+    need_privileges()
+    sizes = SIZES | {"frames": 8, "rows": 512, "cols": 1024, "buffer_s": 0.5}
+    unprivileged = ["prlimit", "--rtprio=0", "setpriv", "--bounding-set", "-net_admin,-sys_nice"]
+    spec = rig.with_udp(rig.spec(synthetic=True, **sizes))
+    hall = rig.start(spec, dark=False, wrappers={"frontend-1": unprivileged})
+    needed = 2 * 8 * 128 * 8240
+    limit = int(Path("/proc/sys/net/core/rmem_max").read_text())
+    may_raise = subprocess.run(["chrt", "--rr", "1", "true"], check=False).returncode == 0
+
+    def figures(name):
+        node = hall.cli.status()[name]
+        is_warned = any("a socket may buffer" in it for it in node["warnings"])
+        return node["intake_has_priority"], node["socket_bytes"], is_warned
+
+    wait_for("the intake's figures", lambda: figures("frontend-0") == (may_raise, needed, False))
+    assert figures("frontend-1") == (False, min(needed, limit), limit < needed)
+    policies = sorted(map(os.sched_getscheduler, intakes_of(hall)))
+    assert policies == [os.SCHED_OTHER, os.SCHED_RR if may_raise else os.SCHED_OTHER]
+
+
+def intakes_of(hall):
+    return {p.pid for p in hall.processes() if b"\0intake\0" in command_line(p.pid)}
+
+
+def intake_of(hall):
+    [intake] = intakes_of(hall)
+    return intake
 
 
 def command_line(pid):

@@ -58,7 +58,7 @@ class PacketSorterTest : public ::testing::Test {
 TEST_F(PacketSorterTest, CountsWholeTrainsThatNeverCameAndSaysWhereTheyWereLost) {
   send(1);
   send(4);
-  sorter_.note_drops();
+  sorter_.note_drops(0, now_);
   send(5, {2, 3, 4, 5});
   sorter_.advance(now_ + 2s);
   EXPECT_THAT(missing_, ElementsAre(Pair(1, 0), Pair(4, 0), Pair(5, 2)));

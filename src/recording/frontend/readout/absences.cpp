@@ -43,6 +43,7 @@ std::optional<ReadoutFault> Absences::find(TrainId train) const {
 
 void Absences::add(const Heard& heard) {
   since_.interrupted |= heard.interrupted;
+  since_.saw_drops |= heard.follows_drops;
   since_.lost = since_.lost && heard.lost_before ? std::optional(*since_.lost + *heard.lost_before)
                                                  : std::nullopt;
 }
@@ -56,7 +57,9 @@ ReadoutFault Absences::explain_gap(std::uint64_t trains, std::uint32_t packets) 
                 ? fmt::format("repeated train ID {} instead", raw(since_.last_discarded))
                 : fmt::format("gave train ID {} instead", raw(since_.last_discarded))};
   }
-  if (since_.discarded == 0 && since_.lost >= trains) return {Reason::packets_missing, {}, packets};
+  if (since_.discarded == 0 && since_.lost >= trains) {
+    return {Reason::packets_missing, since_.saw_drops ? kDroppedHere : "", packets};
+  }
   if (since_.discarded == 0 && since_.lost == 0) return {Reason::id_skipped};
   return {Reason::nothing_came};
 }

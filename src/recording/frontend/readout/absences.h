@@ -15,8 +15,9 @@ class Absences {
   struct Heard {
     TrainId train{};
     bool interrupted = false;  // The front-end may have missed trains just before it.
-    std::optional<std::uint64_t> lost_before;  // These two are as in Sighting.
+    std::optional<std::uint64_t> lost_before;  // These are as in Sighting.
     bool follows_stop = false;
+    bool follows_drops = false;
   };
 
   explicit Absences(std::uint64_t step) : step_(step) {}
@@ -39,6 +40,7 @@ class Absences {
   // Since the newest train that was believed.
   struct Since {
     bool interrupted = false;
+    bool saw_drops = false;
     std::optional<std::uint64_t> lost = 0;
     std::uint64_t discarded = 0;
     TrainId last_discarded{};

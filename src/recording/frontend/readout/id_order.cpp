@@ -20,7 +20,7 @@ IdOrder::IdOrder(const DetectorConfig& detector, Hooks hooks)
 void IdOrder::add(PackedTrain train, bool interrupted, std::uint32_t packets, Instant now) {
   packets_ = packets;
   const Absences::Heard heard{train.train, interrupted, train.sighting.lost_before,
-                              train.sighting.follows_stop};
+                              train.sighting.follows_stop, train.sighting.follows_drops};
   early_.push_back({std::move(train), heard, now});
   follow_in_order(now);
 }
