@@ -7,6 +7,9 @@ namespace trainline::sim {
 namespace {
 
 bool uses_disk(Host::Pool pool) { return pool == Host::Pool::write || pool == Host::Pool::read; }
+bool runs_in_order(Host::Pool pool) {
+  return pool == Host::Pool::source || pool == Host::Pool::compute;
+}
 
 }  // namespace
 
@@ -58,7 +61,7 @@ void Process::interleave() {
 void Process::offload(Pool pool, Action work, Done done) {
   Jobs& jobs = jobs_[raw(pool)];
   jobs.push_back({std::move(work), std::move(done), nullptr});
-  if (uses_disk(pool) || jobs.size() == 1) begin(pool, std::prev(jobs.end()));
+  if (!runs_in_order(pool) || jobs.size() == 1) begin(pool, std::prev(jobs.end()));
 }
 
 void Process::begin(Pool pool, Jobs::iterator job) {
@@ -70,7 +73,7 @@ void Process::begin(Pool pool, Jobs::iterator job) {
     if (machine_.disk_delay > 0s) {
       machine_.delayed_until = std::max(machine_.delayed_until, world_.now() + time);
     }
-  } else if (pool == Pool::compute) {
+  } else if (pool == Pool::compute || pool == Pool::encode) {
     time = time / 4 * machine_.slowness() + machine_.compute_delay;
   } else if (const Duration delay = machine_.readout_delay; delay > 0s) {
     time = random.between(delay * 9 / 10, delay * 11 / 10);
@@ -102,7 +105,7 @@ void Process::finish(Pool pool, Jobs::iterator job) {
   Jobs& jobs = jobs_[raw(pool)];
   const Job finished = std::move(*job);
   jobs.erase(job);
-  if (!uses_disk(pool) && !jobs.empty()) begin(pool, jobs.begin());
+  if (runs_in_order(pool) && !jobs.empty()) begin(pool, jobs.begin());
   if (finished.done) finished.done(finished.error);
 }
 

@@ -91,7 +91,7 @@ class Process final : public Host {
   bool paused_ = false;
   std::vector<Action> waiting_;
   std::unique_ptr<Node> node_;
-  std::array<Jobs, 4> jobs_;
+  std::array<Jobs, 5> jobs_;
 };
 
 }  // namespace trainline::sim

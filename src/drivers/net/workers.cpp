@@ -1,7 +1,9 @@
 #include "net/workers.h"
 
 #include <pthread.h>
+#include <sched.h>
 
+#include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <thread>
@@ -14,9 +16,21 @@ struct PoolKind {
   const char* name;
   int threads;
 };
-// In the order of Host::Pool.
-constexpr std::array<PoolKind, 4> kKinds{
-    {{"source", 1}, {"write", 8}, {"read", 4}, {"compute", 1}}};
+
+int usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+}
+
+PoolKind kind_of(Host::Pool pool) {
+  // In the order of Host::Pool.
+  const std::array<PoolKind, 5> kinds{{{"source", 1},
+                                       {"write", 8},
+                                       {"read", 4},
+                                       {"compute", 1},
+                                       {"encode", std::min(usable_cores(), Host::kMostEncoders)}}};
+  return kinds.at(raw(pool));
+}
 
 }  // namespace
 
@@ -47,7 +61,7 @@ Workers::~Workers() { stop(); }
 
 void Workers::offload(Host::Pool pool, std::function<void()> work, Host::Done done) {
   auto& threads = pools_.at(raw(pool));
-  if (!threads) threads = std::make_unique<Pool>(kKinds.at(raw(pool)));
+  if (!threads) threads = std::make_unique<Pool>(kind_of(pool));
   const auto job = jobs_.insert(jobs_.end(), {std::move(work), std::move(done)});
   asio::post(threads->queue(), [this, job] {
     try {

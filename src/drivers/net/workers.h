@@ -32,7 +32,7 @@ class Workers {
 
   asio::io_context& loop_;
   std::list<Job> jobs_;
-  std::array<std::unique_ptr<Pool>, 4> pools_;
+  std::array<std::unique_ptr<Pool>, 5> pools_;
 };
 
 }  // namespace trainline::net

@@ -18,7 +18,9 @@ namespace trainline {
 class Host {
  public:
   // Threads for work that blocks. `source` and `compute` each run one job at a time, in order.
-  enum class Pool : std::uint8_t { source, write, read, compute };
+  // `encode` has a thread for each core, up to `kMostEncoders`, and its jobs end in any order.
+  enum class Pool : std::uint8_t { source, write, read, compute, encode };
+  static constexpr int kMostEncoders = 16;
   // What the network has shown of the way that bulk bytes take from a peer.
   struct Path {
     Duration round_trip{};           // The shortest seen.

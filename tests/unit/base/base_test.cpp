@@ -38,6 +38,16 @@ TEST(Crc, ContinuesOverMoreBytes) {
   EXPECT_EQ(crc32c({}, 7), 7U);
 }
 
+TEST(Crc, OfTwoStretchesFollowsFromThoseOfEach) {
+  std::string text(100'000, ' ');
+  for (std::size_t i = 0; i < text.size(); ++i) text[i] = static_cast<char>(i * i / 7);
+  const auto all = bytes_of(text);
+  for (const std::size_t cut : {0, 1, 4096, 34'465, 99'999, 100'000}) {
+    EXPECT_EQ(join_crc32c(crc32c(all.first(cut)), crc32c(all.subspan(cut)), all.size() - cut),
+              crc32c(all));
+  }
+}
+
 TEST(Bytes, ASliceKeepsItsBufferFromBeingRecycled) {
   const std::string text(1 << 20, 'a');
   const Bytes slice = Bytes::copy_of(text).slice(1000, 3);

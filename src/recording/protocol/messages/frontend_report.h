@@ -41,6 +41,7 @@ struct FrontendReport {
   std::map<TrainId, std::string> details;
   std::string complaint;        // Why the detector's trains cannot be recorded.
   std::uint64_t log_index = 0;  // The last entry that it has.
+  RunId constants{};            // The dark run in use, once it has loaded its module's constants.
 };
 
 }  // namespace trainline

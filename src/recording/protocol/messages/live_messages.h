@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/gain_mode.h"
 #include "base/tuning.h"
 
 namespace trainline {
@@ -72,9 +73,12 @@ struct Peek {
   std::uint32_t frames = 0;
 };
 
-struct PeekData {  // + payload: the frames, packed
+struct PeekData {  // + payload: the frames, as they were read out
   TrainId train{};
-  FramePattern pattern;  // Empty if the detector sends full trains.
+  FramePattern pattern;                             // Empty if the detector sends full trains.
+  std::vector<std::optional<std::uint16_t>> cells;  // By frame, as is the next.
+  std::vector<GainMode> modes;
+  std::uint32_t crc = 0;  // Of the payload.
 };
 
 }  // namespace trainline

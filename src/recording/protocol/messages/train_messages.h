@@ -29,10 +29,11 @@ struct Offer {
   };
   TrainKey train;
   Kind kind = Kind::build;
-  std::uint32_t size = 0;  // Of the packed fragment.
+  std::uint32_t size = 0;  // Of the fragment (processing/module/fragment.h).
   Duration keep{};         // How long the front-end can keep it once it is claimed.
   bool pressed = false;    // Most of the front-end's buffer is waiting to be pulled.
   Evidence evidence;
+  Digest summary;  // The fragment's first bytes, which have the checksums of the rest.
 };
 
 // The front-end will never deliver this fragment.

@@ -33,8 +33,7 @@ struct Grant {
 
 using Pull = Grant<TrainKey>;
 
-struct FragmentData {  // + payload: any stretch of the packed fragment
-                       // (processing/packing/packing.h)
+struct FragmentData {  // + payload: any stretch of the fragment
   TrainKey train;
   std::uint32_t offset = 0;
   bool pressed = false;
