@@ -6,7 +6,7 @@ from .driver import Driver, Property, Refusal, Setting, Target, command
 from .errors import Failed, Interrupted, Invalid, Refused, TrainlineError, Unknown
 from .hall import Hall, connect
 from .reader import FetchedRun, open_run
-from .records import CommandRecord, Difference, LedgerRow, Reading, SourceRow, Value
+from .records import CommandRecord, Difference, LedgerRow, Phase, Reading, SourceRow, Value
 from .run import Run
 from .server import Server, serve
 from .source import Receipt, Source
@@ -26,6 +26,7 @@ __all__ = [
     "Interrupted",
     "Invalid",
     "LedgerRow",
+    "Phase",
     "Property",
     "Reading",
     "Receipt",

@@ -155,6 +155,7 @@ class TrainStream:
 
 class Run:
     def fields(self) -> _Row: ...
+    def phases(self) -> tuple[str, list[str]]: ...
 
 class Labels:
     def __init__(

@@ -37,6 +37,18 @@ class LedgerRow(NamedTuple):
     decided_at: float
 
 
+class Phase(NamedTuple):
+    """The seconds that a run's trains spent in one phase."""
+
+    trains: int
+    p50: float
+    p90: float
+    p99: float
+    max: float
+    slowest_node: str
+    waited_for: str
+
+
 class SourceRow(NamedTuple):
     train_id: int
     outcome: Literal["stored", "missing"]

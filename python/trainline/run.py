@@ -1,3 +1,4 @@
+import json
 import operator
 import os
 import threading
@@ -12,7 +13,7 @@ from typing import Any, Literal, Self
 
 from . import _core
 from .errors import Failed, Invalid
-from .records import LedgerRow, SourceRow
+from .records import LedgerRow, Phase, SourceRow
 
 _MOST_PULSES = 2700
 
@@ -93,6 +94,15 @@ class Run:
     def wait(self) -> Self:
         """Returns when every train has its verdict and the files are sealed."""
         return self._update(_core.wait(self._config, self.number))
+
+    def phases(self) -> dict[str, Phase]:
+        """Where its trains' time has gone so far. `"saved"` is from the trigger to the verdict."""
+        figures, _ = _core.run(self._config, self.number).phases()
+        return {name: Phase(**it) for name, it in json.loads(figures).items()}
+
+    def delays(self) -> list[str]:
+        """A sentence for each node that has held its trains up, the worst first."""
+        return _core.run(self._config, self.number).phases()[1]
 
     def ledger(self) -> list[LedgerRow]:
         """The verdicts so far, in train order."""

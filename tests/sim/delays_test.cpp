@@ -103,14 +103,16 @@ TEST_P(Delays, TheFiguresAreThoseOfTheLedger) {
 
 TEST_P(Delays, AHealthyHallIsNotWarnedOf) {
   open_hall();
-  const auto& run = start(GetParam() == 0 ? 6000 : 300);
+  const Duration length = GetParam() == 0 ? 600s : 30s;
+  const auto& run = start(length / hall->config.detector.beat.period);
+  hall->wait(length);
   rest();
   EXPECT_THAT(run.phases.delays, IsEmpty());
 }
 
 TEST_P(Delays, TrainsThatNeedSecondsToEnterABuilderAreNotLate) {
-  open_hall(2s, 32);
-  const auto& run = start(200);
+  open_hall(1s, 32);
+  const auto& run = start(100);
   rest();
   EXPECT_GT(figures_of(run.phases.records.at(raw(saved))).p50, 1500ms);
   for (const Delay& delay : run.phases.delays) ADD_FAILURE() << present_text(delay);

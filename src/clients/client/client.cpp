@@ -416,7 +416,6 @@ std::vector<SourceLedger> Client::source_ledgers(RunId run) const {
 }
 
 LedgerBlock Client::ledger_before(RunId run, TrainId end, std::uint64_t most) const {
-  require_no_track(run);
   LedgerBlock verdicts;
   Call call(config_, watcher_, Call::Reach::storage_too);
   Session& session = call.session;

@@ -105,6 +105,7 @@ class Client {
   // The verdicts so far of each of its further sources.
   [[nodiscard]] std::vector<SourceLedger> source_ledgers(RunId run) const;
   // The run's last verdicts before train `end`, in train order: those of up to `most` train IDs.
+  // It may be a track.
   [[nodiscard]] LedgerBlock ledger_before(RunId run, TrainId end, std::uint64_t most) const;
 
   // Both wait for a run that is draining. Data that is missing is in the report; it is not an

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
+
 #include <map>
 #include <string>
 
@@ -13,6 +15,8 @@ class ProcessMeter {
   // A timer has rung, so much later than it was set for.
   void note_wake(Duration lateness);
   Host::CpuUse take();
+  // Adds the sums since the process started.
+  static void describe(nlohmann::json& status);
 
  private:
   struct Times {
@@ -20,8 +24,12 @@ class ProcessMeter {
     Duration queued{};
   };
 
-  std::map<std::string, Times> last_;  // By thread ID.
-  Duration loop_running_{};            // At the last wake.
+  using ByThread = std::map<std::string, Times>;  // By ID.
+
+  static ByThread read_threads();
+
+  ByThread last_;
+  Duration loop_running_{};  // At the last wake.
   Duration overslept_{};
 };
 

@@ -83,6 +83,7 @@ class SocketHost::Loop final : public net::Link::Owner {
     check(encoded.size() <= kMaxMessageBytes && payload.size() <= kMaxPayloadBytes,
           "a frame is within the size limits");
     const bool bulk = is_bulk(message);
+    if (bulk) count_bulk(bulk_sent_, payload);
     net::Link& link = bulk ? peer->second.for_bulk() : *peer->second.links.front();
     link.send({.message = encoded,
                .payload = std::move(payload),
@@ -297,6 +298,7 @@ class SocketHost::Loop final : public net::Link::Owner {
     } else if (const auto* news = std::get_if<RosterNews>(&message)) {
       if (take_news(*news)) node_->on_message(from, message, payload);
     } else {
+      if (is_bulk(message)) count_bulk(bulk_received_, payload);
       event_time_ = now();
       node_->on_message(from, message, payload);
       event_time_.reset();
@@ -319,6 +321,11 @@ class SocketHost::Loop final : public net::Link::Owner {
     });
   }
 
+  void count_bulk(std::uint64_t& bytes, const Bytes& payload) {
+    bytes += payload.size();
+    bulk_moved_at_ = std::chrono::system_clock::now();
+  }
+
   std::string status() {
     nlohmann::json status{
         {"name", node_name(self_)},
@@ -327,7 +334,12 @@ class SocketHost::Loop final : public net::Link::Owner {
         {"time", to_seconds(WallTime{std::chrono::system_clock::now()})},
         {"uptime_s", to_seconds(std::chrono::steady_clock::now() - born_)},
         {"cpu_s", static_cast<double>(std::clock()) / CLOCKS_PER_SEC},
+        {"bulk",
+         {{"sent_bytes", bulk_sent_},
+          {"received_bytes", bulk_received_},
+          {"last_at", to_seconds(bulk_moved_at_)}}},
     };
+    net::ProcessMeter::describe(status);
     node_->describe(status);
     if (const std::string split = find_split(); !split.empty()) {
       status["warnings"].push_back("The hall is split: " + split + ".");
@@ -375,6 +387,9 @@ class SocketHost::Loop final : public net::Link::Owner {
   std::deque<std::pair<Message, Bytes>> to_self_;
   std::uint64_t news_identity_ = 0;  // Of the last roster that was taken.
   std::uint64_t news_revision_ = 0;
+  std::uint64_t bulk_sent_ = 0;
+  std::uint64_t bulk_received_ = 0;
+  WallTime bulk_moved_at_{};
   Instant polled_{};
   Instant trimmed_ = now();
 };

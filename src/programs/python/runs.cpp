@@ -6,6 +6,7 @@
 #include "catalog/trigger_time.h"
 #include "client/client.h"
 #include "client/nodes/status.h"
+#include "client/runs/phase_report.h"
 #include "client/runs/run_facts.h"
 #include "client/runs/source_ledger.h"
 #include "client/runs/whole_run.h"
@@ -132,7 +133,11 @@ py::tuple fields(const RunSummary& summary) {
 void bind_runs(py::module_& module) {
   const py::call_guard<WithoutGil> unlocked;
   using Id = std::uint32_t;
-  py::class_<RunSummary>(module, "Run").def("fields", fields);
+  py::class_<RunSummary>(module, "Run")
+      .def("fields", fields)
+      .def("phases", [](const RunSummary& summary) {
+        return std::pair(phases_json(summary.run).dump(), delay_warnings(summary.run));
+      });
   using Text = std::optional<std::string>;
   py::class_<SomeLabels>(module, "Labels")
       .def(py::init<Text, std::optional<std::uint32_t>, Text>())

@@ -40,6 +40,7 @@ StoragePace PaceMeter::pace() const {
 
 void PaceMeter::Stage::add(double seconds, Queue queue) {
   const double busy = std::min(seconds, to_seconds(queue.busy));
+  all_busy_s += busy;
   if (batch_s == 0) batched_bytes = static_cast<double>(queue.batched_bytes);
   if (queue.batched_bytes != 0 && queue.done_bytes == done_bytes) {
     batch_s += busy;

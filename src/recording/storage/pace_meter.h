@@ -22,12 +22,14 @@ class PaceMeter {
   // because it goes on while the process is paused.
   void sample(WallTime now, Duration asked, Queue link, Queue disk);
   [[nodiscard]] StoragePace pace() const;
+  [[nodiscard]] double disk_busy_s() const { return disk_.all_busy_s; }
 
  private:
   // Sums in which the past counts ever less.
   struct Stage {
     double busy_s = 0;
     double bytes = 0;
+    double all_busy_s = 0;  // In which it counts fully.
     std::uint64_t done_bytes = 0;
     double batch_s = 0;  // So far.
     double batched_bytes = 0;

@@ -280,6 +280,7 @@ void Storage::describe(nlohmann::json& status) {
                  {"room_bytes", std::min(free_bytes_, room_.for_trains())},
                  {"reserved_bytes", receiver_.reserved_bytes()},
                  {"granted_bytes", receiver_.bytes_in_flight()},
+                 {"disk_busy_s", meter_.disk_busy_s()},
                  {"write_backlog_s", to_seconds(store_.backlog())},
                  {"written_bytes", store_.written_bytes()},
                  {"repaired_bytes", reconciler_.repaired_bytes()},

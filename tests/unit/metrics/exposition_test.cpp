@@ -23,5 +23,16 @@ trainline_warnings{node="storage-3",role="storage"} 2
 )");
 }
 
+TEST(Exposition, TheBucketsOfAHistogramAddUp) {
+  const auto status = nlohmann::json::parse(R"({"phase_s": {"label": "phase", "bounds": [0.5],
+      "histograms": {"saved": {"counts": [2, 1], "sum": 1.25}}}})");
+  EXPECT_EQ(exposition(control_node(0), status), R"(# TYPE trainline_phase_seconds histogram
+trainline_phase_seconds_bucket{node="control-0",role="control",phase="saved",le="0.5"} 2
+trainline_phase_seconds_bucket{node="control-0",role="control",phase="saved",le="+Inf"} 3
+trainline_phase_seconds_sum{node="control-0",role="control",phase="saved"} 1.25
+trainline_phase_seconds_count{node="control-0",role="control",phase="saved"} 3
+)");
+}
+
 }  // namespace
 }  // namespace trainline

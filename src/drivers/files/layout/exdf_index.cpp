@@ -38,7 +38,7 @@ void write_metadata(hid_t file, RangeKey sequence, const RunLabels& labels,
 
 void write_exdf_index(hid_t file, RangeKey sequence, const RunSettings& run,
                       const RunLabels& labels, const std::vector<std::uint64_t>& trains,
-                      const TrainTimes& times, const std::vector<ExdfSource>& sources) {
+                      const TriggerTimes& times, const std::vector<ExdfSource>& sources) {
   hdf5::set_attribute(file, "trainline_version", TRAINLINE_VERSION);
   hdf5::set_attribute(file, "identified_by", std::string(name_of(run.identified_by)).c_str());
   hdf5::set_attribute(file, "checked_by", std::string(name_of(run.checked_by)).c_str());

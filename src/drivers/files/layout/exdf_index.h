@@ -23,11 +23,11 @@ struct ExdfSource {
 };
 
 // Of the trains whose time is in their verdict, and not that of the run's beat.
-using TrainTimes = std::map<TrainId, WallTime>;
+using TriggerTimes = std::map<TrainId, WallTime>;
 
 // Writes the groups METADATA and INDEX, which every EXDF file has.
 void write_exdf_index(hid_t file, RangeKey sequence, const RunSettings& run,
                       const RunLabels& labels, const std::vector<std::uint64_t>& trains,
-                      const TrainTimes& times, const std::vector<ExdfSource>& sources);
+                      const TriggerTimes& times, const std::vector<ExdfSource>& sources);
 
 }  // namespace trainline

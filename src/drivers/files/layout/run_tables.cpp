@@ -57,7 +57,7 @@ fs::path write_table(const fs::path& path, const Run& run, std::uint32_t sequenc
   const std::vector<std::uint64_t> first = count_up(0, size);
   const std::vector<std::uint64_t> count(size, 1);
   for (ExdfSource& source : sources) std::tie(source.first, source.count) = std::tie(first, count);
-  TrainTimes times;
+  TriggerTimes times;
   for (const Verdict& verdict : verdicts)
     times[verdict.train] = trigger_time(run.settings, verdict);
   return write_hdf5_file(path, [&](hid_t file) {

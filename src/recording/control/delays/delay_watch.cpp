@@ -49,13 +49,12 @@ void DelayWatch::on_report(NodeId node, const Report& report) {
 }
 
 void DelayWatch::on_saved(const TrainTimes& times, const TrainWaits& waits) {
-  intake_times_[times.builder] = times.least;
   if (!observe(times, waits)) ++steps_.back().on_time_by_builder[builder_node(times.builder)];
 }
 
 // A builder that needs longer than it has until its next turn cannot keep up, which is no excuse.
 Duration DelayWatch::intake_time(const TrainTimes& times) const {
-  return std::min(usual_intake_time_.value_or(times.least),
+  return std::min(usual_intake_time_.value_or(times.least > 0ns ? times.least : times.transfer),
                   config_.detector.beat.period * config_.hall.builders);
 }
 
@@ -63,19 +62,22 @@ Duration DelayWatch::intake_time(const TrainTimes& times) const {
 // builder, and perhaps as long to leave.
 bool DelayWatch::observe(const TrainTimes& times, const TrainWaits& waits) {
   Observations& step = steps_.back();
+  if (times.least > 0ns) intake_times_[times.builder] = times.least;
   std::array<Duration, kTrainPhases> due{};
   due[raw(TrainPhase::offer)] = config_.detector.beat.period;
   due[raw(TrainPhase::transfer)] = 3 * intake_time(times) / 2;
   due[raw(TrainPhase::storage)] = intake_time(times);
   due[kSaved] = Duration::max();
   std::array<Duration, kTrainPhases> excess{};
-  Duration in_all{};
   for (unsigned phase = 0; phase < kTrainPhases; ++phase) {
     step.longest[phase] = std::max(step.longest[phase], waits[phase].time);
     excess[phase] = std::max(waits[phase].time - due[phase], 0ns);
-    in_all += excess[phase];
   }
-  if (in_all <= kSlack) return false;
+  const Duration readout =
+      std::min(waits[raw(TrainPhase::offer)].time, config_.detector.beat.period);
+  const Duration in_all = waits[kSaved].time + waits[raw(TrainPhase::commit)].time - readout;
+  if (in_all <= kSlack + due[raw(TrainPhase::transfer)] + due[raw(TrainPhase::storage)])
+    return false;
   ++step.late_trains;
   ++step.late_by_builder[builder_node(times.builder)];
   for (unsigned phase = 0; phase < kTrainPhases; ++phase) {
@@ -91,6 +93,9 @@ void DelayWatch::on_tick(bool coordinates) {
     steps_.assign(1, {});
     suspected_.clear();
     delays_.clear();
+    last_late_.reset();
+    intake_times_.clear();
+    usual_intake_time_.reset();
     return;
   }
   review();
@@ -109,7 +114,8 @@ void DelayWatch::review() {
 
   Observations seen;
   for (const Observations& step : steps_) seen.add(step);
-  const std::vector<Delay> before = std::exchange(suspected_, diagnose(seen));
+  std::vector<Delay> found = diagnose(seen);
+  const std::vector<Delay> before = std::exchange(suspected_, std::move(found));
   delays_.clear();
   for (Delay& delay : suspected_) {
     delay.longest = seen.longest[kSaved];
@@ -120,7 +126,7 @@ void DelayWatch::review() {
   }
 }
 
-std::vector<Delay> DelayWatch::diagnose(const Observations& seen) const {
+std::vector<Delay> DelayWatch::diagnose(const Observations& seen) {
   const std::vector<NodeId> nodes = pausing(seen);
   std::vector<Delay> found = held_up_by(nodes, seen);
   const auto has_late_trains = [](const Observations& step) { return step.late_trains != 0; };
@@ -128,6 +134,13 @@ std::vector<Delay> DelayWatch::diagnose(const Observations& seen) const {
   Delay late = why_late(seen, nodes, view_);
   late.is_late = true;
   late.falls_behind = falls_behind();
+  if (is_aftermath(late)) {
+    late = last_late_.value();
+    late.falls_behind = false;
+  } else if (std::ranges::any_of(suspected_, std::bind_front(is_same_trouble, late))) {
+    last_late_ = late;
+    last_late_->until = view_.hall_time() + seen.longest[kSaved] + kStep * kSteps;
+  }
   std::erase_if(found, std::bind_front(is_same_trouble, late));
   found.insert(found.begin(), late);
   return found;
@@ -154,6 +167,14 @@ bool DelayWatch::falls_behind() const {
     return std::max(steps_[2 * third].longest[kSaved], steps_[2 * third + 1].longest[kSaved]);
   };
   return longest(1) - longest(0) > kGrowth / 2 && longest(2) - longest(1) > kGrowth / 2;
+}
+
+// When a trouble ends, its trains are still late, and nothing shows why. Their bytes then come all
+// at once, so that sound links seem slow.
+bool DelayWatch::is_aftermath(const Delay& late) const {
+  const bool has_no_sign = late.cause == DelayCause::link || late.cause == DelayCause::work;
+  return has_no_sign && !late.falls_behind && last_late_ && !is_same_trouble(late, *last_late_) &&
+         view_.hall_time() < last_late_->until;
 }
 
 // The storage nodes whose shares the table has given to others.

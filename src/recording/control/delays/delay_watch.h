@@ -32,9 +32,10 @@ class DelayWatch {
   // True if the train is late.
   bool observe(const TrainTimes& times, const TrainWaits& waits);
   void review();
-  [[nodiscard]] std::vector<Delay> diagnose(const Observations& seen) const;
+  [[nodiscard]] std::vector<Delay> diagnose(const Observations& seen);
   [[nodiscard]] std::vector<NodeId> pausing(const Observations& seen) const;
   [[nodiscard]] bool falls_behind() const;
+  [[nodiscard]] bool is_aftermath(const Delay& late) const;
   [[nodiscard]] std::vector<Delay> made_up_limps() const;
   void note_in_runs();
 
@@ -47,8 +48,9 @@ class DelayWatch {
   std::map<NodeId, Duration> paused_;          // As each has last reported.
   std::map<unsigned, Duration> intake_times_;  // By builder.
   std::optional<Duration> usual_intake_time_;
-  std::vector<Delay> suspected_;  // At the last review.
-  std::vector<Delay> delays_;     // Those that two reviews in a row have found.
+  std::vector<Delay> suspected_;    // At the last review.
+  std::vector<Delay> delays_;       // Those that two reviews in a row have found.
+  std::optional<Delay> last_late_;  // Of those, with the time until which it may explain others.
 };
 
 }  // namespace trainline

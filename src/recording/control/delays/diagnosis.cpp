@@ -63,6 +63,12 @@ Delay slowest_storage(const Observations& seen) {
   }
   if (means.empty()) return {storage, largest_of(seen.excess[raw(storage)]).first};
   const auto [node, mean] = largest_of(means);
+  // These waits leave out the time in which a builder's own link was busy.
+  if (4 * mean * seen.late_trains < to_seconds(sum_of(seen.excess[raw(storage)]))) {
+    return {.phase = storage,
+            .node = largest_of(seen.late_by_builder).first,
+            .is_shared = seen.late_by_builder.size() > 1 && !lone_late_builder(seen)};
+  }
   const auto is_alike = [half = mean / 2](const auto& it) { return it.second > half; };
   const bool is_shared = std::ranges::count_if(means, is_alike) > 1;
   if (const auto builder = lone_late_builder(seen); builder && is_shared)

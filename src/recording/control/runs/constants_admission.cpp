@@ -52,8 +52,8 @@ std::optional<Objection> misfit_of_constants(const Config& config, const Catalog
   if (!settings.needs_constants()) return std::nullopt;
   const Run* dark = catalog.find(settings.dark_run);
   if (dark == nullptr) {
-    return Objection{
-        for_now, "this processing needs a dark run of this detector shape; take one with --dark"};
+    return Objection{for_now,
+                     "this processing needs a dark run of this detector shape; take one first"};
   }
   const Objection::Kind misfit = kind_of_misfit(config.detector);
   if (settings.processing == Processing::photons) {
