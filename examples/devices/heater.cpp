@@ -9,7 +9,10 @@ using namespace trainline::devices;
 
 class Heater : public Driver {
  public:
-  explicit Heater(Context& device) : device_(device) { device_.set_state(State::off); }
+  explicit Heater(Context& device) : device_(device) {
+    device_.publish("temperature", 293.0);  // A real driver asks its sensor.
+    device_.set_state(State::off);
+  }
 
   Progress write(std::string_view property, const Value& /*value*/) override {
     if (property != "target") return Progress::finished;
@@ -36,7 +39,7 @@ TRAINLINE_DEVICE_PLUGIN(classes) {
     const Range safe{250, options.number("max_kelvin", 500)};
     return {
         {.help = "A sample heater.",
-         .properties = {{.name = "temperature", .initial = 293.0, .unit = "K", .warning = {0, 400}},
+         .properties = {{.name = "temperature", .unit = "K", .warning = {0, 400}},
                         {.name = "target", .access = Access::target, .unit = "K", .limits = safe},
                         {.name = "rate",
                          .access = Access::setting,

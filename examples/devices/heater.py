@@ -6,9 +6,12 @@ from trainline import Driver, Property, Setting, Target, command, serve
 
 
 class Heater(Driver):
-    temperature = Property(293.0, unit="K", warning=(0, 400))
+    temperature = Property(unit="K", warning=(0, 400))
     rate = Setting(5.0, unit="K/s", limits=(0.01, 1000))
     target = Target(unit="K", limits=(250, 500))
+
+    def __init__(self) -> None:
+        self.temperature = 293.0  # A real driver asks its sensor.
 
     def set_target(self, kelvin: float) -> Iterator[float]:
         while (now := self.temperature) != kelvin:

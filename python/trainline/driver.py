@@ -59,6 +59,7 @@ class Property:
     """A value that clients can only read. Assigning to it on the driver publishes it.
 
     `initial` is its first value, or only its type: bool, int, float, str, or list for numbers.
+    Clients do not get a reading's first value, which nothing has measured.
     """
 
     _ACCESS: ClassVar[int] = 0

@@ -86,6 +86,15 @@ def python(script, *arguments):
     return subprocess.Popen(argv, stdout=subprocess.PIPE, text=True, env=environment)
 
 
+class Measured(trainline.Driver):
+    """As it starts, it measures just the values that its readings declare."""
+
+    def __init__(self):
+        for name, member in vars(type(self)).items():
+            if type(member) is trainline.Property:
+                setattr(self, name, getattr(self, name))
+
+
 @contextmanager
 def frozen(process):
     process.send_signal(signal.SIGSTOP)

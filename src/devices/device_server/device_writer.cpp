@@ -63,6 +63,12 @@ std::string DeviceWriter::try_write(const std::function<void()>& write) const {
   return {};
 }
 
+void DeviceWriter::secure() {
+  if (writes_.await() || !group_.confirms_settings || !group_.starts_with_stored_values) return;
+  services_.settings_copy.overtakers().deposit(
+      device_, [this](std::int64_t number) { return kept_.number_unwritten(number); });
+}
+
 void DeviceWriter::on_stop_arrived() {
   writes_.on_stop_arrived();
   writes_.post([this] { services_.stop_mark.note_stop(); });

@@ -35,7 +35,10 @@ class DeviceWriter {
   void on_stop_arrived();
   void refuse(const CommandQueue::Refused& refused);
 
-  void await() { writes_.await(); }  // From any thread.
+  // These two from any thread. The second lets the values so far outlive the process, if the device
+  // confirms its settings: what the disk is late for goes to the control nodes.
+  void await() { writes_.await(); }
+  void secure();
 
   // The rest only on the strand.
   void on_stop_done() { writes_.on_stop_done(); }

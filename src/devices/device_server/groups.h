@@ -28,6 +28,11 @@ struct Group {
   // Nothing if there is no such property.
   [[nodiscard]] std::optional<std::uint32_t> find(std::string_view property) const;
   [[nodiscard]] std::uint32_t find(Common property) const;
+  // Whether it is a reading of real hardware. Its initial value is then only for its driver.
+  [[nodiscard]] bool is_measured(std::uint32_t property) const {
+    return !is_simulated && property < find(Common::state) &&
+           properties()[property].access == Access::read_only;
+  }
   [[nodiscard]] const std::vector<Property>& properties() const {
     return blueprint.schema.properties;
   }

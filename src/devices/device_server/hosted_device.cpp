@@ -52,7 +52,11 @@ bool has_alarm_limits(const Property& property) {
 
 HostedDevice::HostedDevice(const Services& services, const Group& group,
                            const Directory::Entry& entry, const SettingsStore::Values& stored)
-    : services_(services), group_(group), name_(entry.name), index_(entry.index) {
+    : services_(services),
+      group_(group),
+      name_(entry.name),
+      index_(entry.index),
+      unpublished_(group.properties().size()) {
   std::vector<Value> values = take_over(stored);
   first_slot_ = services_.publisher_thread.with([&](Publisher& publisher) {
     return publisher.add_device(name_, group.properties(), std::move(values), wall_clock());
@@ -96,9 +100,30 @@ void HostedDevice::start(std::function<void()> started) {
   });
 }
 
+void HostedDevice::adopt(SettingsStore::Values missed) {
+  services_.executor.post(strand_, [this, missed = std::move(missed)] { adopt_when_idle(missed); });
+}
+
+// A driver that runs in spite of doubts has settings that can do no harm, and starts anew.
+void HostedDevice::adopt_when_idle(const SettingsStore::Values& missed) {
+  if (underway_) {
+    return services_.executor.post_after(1s, strand_, [this, missed] { adopt_when_idle(missed); });
+  }
+  const std::map<std::uint32_t, Value> shown = kept_.adopt(missed);
+  if (shown.empty()) return;
+  for (const auto& [property, value] : shown) {
+    services_.publisher_thread.publish(first_slot_ + property, value);
+  }
+  if (held_back_) return hold_back(true);
+  if (driver_) reset();
+}
+
 void HostedDevice::make_driver() {
   hold_back(group_.confirms_settings && !kept_.lets_driver_start());
   if (held_back_) return;
+  for (std::uint32_t property = 0; property < unpublished_.size(); ++property) {
+    unpublished_[property] = group_.is_measured(property) && !kept_.is_remembered(property);
+  }
   for (auto& [property, value] : kept_.for_new_driver()) {
     const std::uint32_t slot = first_slot_ + property;
     if (read(property).value != value) services_.publisher_thread.publish(slot, std::move(value));
@@ -347,7 +372,7 @@ Progress HostedDevice::call_driver(Action& action, const Command& command) {
   if (kept_.has_setting(property)) action.needs = Needs::value;
   kept_.change(property, [&](Setting& it) { it.on_write(goal); });
   if (kept_.changes() != action.changes_before) {
-    writer_.await();
+    writer_.secure();
     require_wanted();
   }
   const Progress progress = driver_->write(command.name, goal);
@@ -438,7 +463,10 @@ History HostedDevice::recall(const Recall& query) const {
   });
 }
 
-Value HostedDevice::value(std::string_view property) const { return read(require(property)).value; }
+Value HostedDevice::value(std::string_view property) const {
+  const std::uint32_t index = require(property);
+  return unpublished_[index] ? group_.properties()[index].initial : read(index).value;
+}
 
 void HostedDevice::publish(std::string_view property, Value value) {
   const std::uint32_t index = require(property);
@@ -457,9 +485,10 @@ void HostedDevice::publish(std::string_view property, Value value) {
       services_.publisher_thread.publish(first_slot_ + index, std::move(value));
     });
     // The driver may end the process next, and the old value would then go to its hardware.
-    if (group_.confirms_settings && kept_.changes() != changes) writer_.await();
+    if (group_.confirms_settings && kept_.changes() != changes) writer_.secure();
   } else {
     services_.publisher_thread.publish(first_slot_ + index, std::move(value));
+    unpublished_[index] = false;
   }
   calls_.on_sign_of_life();
   if (has_alarm_limits(declared)) update_alarm();
@@ -559,6 +588,7 @@ void HostedDevice::set_state(State state) {
 
 void HostedDevice::remember(std::string_view property) {
   const std::uint32_t index = require(property);
+  if (unpublished_[index]) return;  // The next driver gets the initial value too.
   const Value value = read(index).value;
   if (kept_.has_setting(index)) {
     before_call_.erase(index);
@@ -567,7 +597,7 @@ void HostedDevice::remember(std::string_view property) {
   } else {
     kept_.remember(index, value);
   }
-  writer_.await();
+  writer_.secure();
 }
 
 void HostedDevice::finish() { end_underway({}); }

@@ -26,6 +26,8 @@ class HostedDevice final : public Context {
 
   // Replaces the stored values that it was made with, before the server has published any.
   void restore(const SettingsStore::Values& stored);
+  // Takes stored values that have come to light since, as far as it still doubts its own.
+  void adopt(SettingsStore::Values missed);
   // Makes the driver, on the executor, and then calls `started`.
   void start(std::function<void()> started);
   // Settles the ticket, now or later.
@@ -88,6 +90,7 @@ class HostedDevice final : public Context {
 
   // Returns its first values.
   std::vector<Value> take_over(const SettingsStore::Values& stored);
+  void adopt_when_idle(const SettingsStore::Values& missed);
   void make_driver();
   void hold_back(bool held);
   void show_doubts();
@@ -134,6 +137,8 @@ class HostedDevice final : public Context {
   std::atomic<std::thread::id> in_command_{};  // Runs the driver's call(), for any but a stop.
   std::atomic<unsigned> generation_ = 0;       // Jobs of a driver that has thrown do not run.
   std::atomic<Alarm> driver_alarm_ = Alarm::none;
+  // By property: readings that the present driver has yet to publish.
+  std::vector<std::atomic<bool>> unpublished_;
   CallWatch calls_{services_.publisher_thread};
 
   mutable std::mutex mutex_;  // For what follows, and for working out the alarm.

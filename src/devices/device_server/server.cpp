@@ -153,6 +153,7 @@ class Server::Parts {
   std::optional<Bus> bus_;
   std::optional<HistoryWriter> history_writer_;
   std::optional<ClaimKeeper> claim_keeper_;
+  std::unique_ptr<LateDepots> late_depots_;  // Set under `mutex_`.
   std::jthread ticker_;
   std::jthread reloader_;
 };
@@ -244,6 +245,10 @@ bool Server::Parts::restore_settings(const std::vector<HostedDevice*>& devices) 
 bool Server::Parts::stop() {
   reloader_ = {};
   ticker_ = {};
+  std::unique_lock lock(mutex_);
+  std::unique_ptr<LateDepots> late_depots = std::move(late_depots_);
+  lock.unlock();
+  late_depots.reset();
   serving_ = false;
   bus_->stop_listening();
   const bool idle = inventory_.close_all();
@@ -286,6 +291,11 @@ void Server::Parts::keep_house(const std::stop_token& stop,
         {[this](Outbox out) { bus_->send(std::move(out)); },
          [this](std::vector<Change> changes) { history_writer_->record(std::move(changes)); }});
     start(first);
+    lock.lock();
+    late_depots_ = settings_copy_.ask_late_depots(
+        [this](const std::string& name, SettingsStore::Values missed) {
+          if (HostedDevice* device = inventory_.find(name)) device->adopt(std::move(missed));
+        });
     serving_ = true;
   }
 }
@@ -413,6 +423,12 @@ void Server::Parts::describe(nlohmann::json& status) {
   if (!shortfall_.empty()) warnings.push_back(status["device_shortfall"] = shortfall_);
   if (!serving_ && !copy_failure_.empty()) {
     warnings.push_back("it waits for the control nodes' copy of its settings: " + copy_failure_);
+  }
+  if (const std::string names = late_depots_ ? late_depots_->silent_names() : ""; !names.empty()) {
+    warnings.push_back(fmt::format(
+        "its disk had lost settings, and {} may have newer ones than it shows. It takes those once "
+        "it has an answer, except for settings that have been set or confirmed by then",
+        names));
   }
   if (!disk_failure_.empty()) warnings.push_back("a setting was not stored: " + disk_failure_);
 }

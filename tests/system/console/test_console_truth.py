@@ -122,7 +122,7 @@ def test_an_open_panel_shows_the_unit_of_a_restarted_server(rig, page):
     hall = rig.start(rig.spec(extra_toml=LAB), dark=False)
     page.goto(viewers.console_url(hall) + "#devices/LAB")
     for unit in ("µm", "deg"):
-        lab = type("Lab", (trainline.Driver,), {"place": trainline.Property(20.0, unit=unit)})
+        lab = type("Lab", (device_halls.Measured,), {"place": trainline.Property(20.0, unit=unit)})
         with trainline.Server(hall.cli.config, "lab", lab):
             expect(page.locator("[data-property=place]")).to_contain_text(f"20 {unit}")
 

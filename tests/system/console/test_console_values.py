@@ -15,7 +15,7 @@ from trainline_check.rig.waiting import wait_for
 TINY = {"modules": 1, "frames": 4, "builders": 1, "storage": 2}
 
 
-class Lab(trainline.Driver):
+class Lab(device_halls.Measured):
     pressure = trainline.Property(2.5)
     serial = trainline.Property(2**53 + 1)
 

@@ -64,20 +64,20 @@ def test_a_reset_revives_no_reading_that_was_not_remembered(rig):
         def fail(self):
             raise OSError("the cable is out")
 
-    def assert_begins_afresh(volts):
+    def assert_begins_afresh():
         with pytest.raises(trainline.Unknown, match="the cable is out"):
             gauge.fail()
         gauge.reset().wait()
-        assert (gauge.pressure, gauge.volts, gauge.hours, gauge.alarm) == (None, volts, 7, "none")
+        assert (gauge.pressure, gauge.volts, gauge.hours, gauge.alarm) == (None, None, 7, "none")
 
     hall, devices = device_halls.start(rig, table("G", "Gauge"), modules=1)
     devices.timeout = 60
     gauge = devices["G"]
     with trainline.Server(hall.cli.config, "lab", Gauge):
         gauge.measure().wait()
-        assert_begins_afresh(volts=24)  # Its first value would pass for a new reading.
+        assert_begins_afresh()
     with trainline.Server(hall.cli.config, "lab", Gauge):
-        assert_begins_afresh(volts=0)
+        assert_begins_afresh()
 
 
 def test_a_reset_gives_a_tripped_supply_the_value_that_was_set(lab):

@@ -23,21 +23,8 @@ known = pytest.mark.xfail(raises=StillOpen, strict=True)
 
 
 @known
-def test_a_reading_with_an_initial_value_is_unknown_until_it_is_published(rig):
-    class Oven(trainline.Driver):
-        temperature = trainline.Property(293.0)
-
-    hall, devices = device_halls.start(rig, table("O", "Oven"), modules=1)
-    devices.timeout = 60
-    with trainline.Server(hall.cli.config, "lab", Oven):
-        await_value(devices["O"], "state", "ON")
-        if devices["O"].temperature == 293:
-            raise StillOpen
-
-
-@known
 def test_a_watch_tells_of_a_call_that_runs_would_doubt(rig):
-    class Gauge(trainline.Driver):
+    class Gauge(device_halls.Measured):
         pressure = trainline.Property(2.0)
 
         @trainline.command

@@ -21,7 +21,9 @@ def test_values_of_another_type_or_unit_are_kept_apart(rig, tmp_path):
     for life, (mode, stamp, x, unit, note) in enumerate(lives):
         values = {"mode": mode, "stamp": stamp, "note": note, f"life{life}": 1.0}
         members = {name: trainline.Property(it) for name, it in values.items()}
-        lab = type("Lab", (trainline.Driver,), members | {"x": trainline.Property(x, unit=unit)})
+        lab = type(
+            "Lab", (device_halls.Measured,), members | {"x": trainline.Property(x, unit=unit)}
+        )
         with trainline.Server(hall.cli.config, "lab", lab):
             await_known(run, devices, "LAB", f"life{life}")
     data = end(run, devices, tmp_path)

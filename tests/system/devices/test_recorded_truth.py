@@ -41,7 +41,7 @@ def end(run, devices, folder):
 def test_a_run_follows_a_class_that_changes_its_properties_and_units(rig, tmp_path):
     def server(**properties):
         return trainline.Server(
-            hall.cli.config, "lab", type("Cell", (trainline.Driver,), properties)
+            hall.cli.config, "lab", type("Cell", (device_halls.Measured,), properties)
         )
 
     hall, devices = device_halls.start(rig, table("CELL", "Cell", "record = true"))

@@ -87,7 +87,7 @@ def test_a_driver_that_hangs_just_after_a_slow_step_is_unknown(rig):
 def test_a_server_that_is_closing_its_drivers_vouches_for_no_value(rig, tmp_path):
     began = []
 
-    class Gauge(trainline.Driver):
+    class Gauge(device_halls.Measured):
         pressure = trainline.Property(2.0)
 
         def close(self):
@@ -109,7 +109,7 @@ def test_a_server_that_is_closing_its_drivers_vouches_for_no_value(rig, tmp_path
 def test_no_train_has_a_value_from_before_a_call_that_hangs(rig, tmp_path, hangs_in):
     unplugged, released, hung = threading.Event(), threading.Event(), []
 
-    class Gauge(trainline.Driver):
+    class Gauge(device_halls.Measured):
         pressure = trainline.Property(2.0)
         poll_s = 0.05
 
@@ -147,7 +147,7 @@ def test_no_train_has_a_value_from_before_a_call_that_took_long(rig, tmp_path, b
         time.sleep(2)  # Its state is UNKNOWN only after 3 s.
         calls.append((began, time.time()))
 
-    class Gauge(trainline.Driver):
+    class Gauge(device_halls.Measured):
         pressure = trainline.Property(2.0)
 
         @trainline.command
@@ -182,7 +182,7 @@ def test_no_train_has_a_value_from_before_a_call_that_took_long(rig, tmp_path, b
 def test_the_history_has_no_value_for_the_time_of_a_call_that_hangs(rig):
     released, hung = threading.Event(), []
 
-    class Gauge(trainline.Driver):
+    class Gauge(device_halls.Measured):
         pressure = trainline.Property(2.0)
 
         @trainline.command
@@ -210,7 +210,7 @@ def test_the_history_has_no_value_for_the_time_of_a_call_that_hangs(rig):
 def test_watch_has_no_value_for_the_time_of_a_call_that_hangs(rig, tmp_path):
     released, hung = threading.Event(), []
 
-    class Gauge(trainline.Driver):
+    class Gauge(device_halls.Measured):
         pressure = trainline.Property(2.0)
 
         @trainline.command
@@ -253,7 +253,7 @@ def test_watch_has_no_value_for_the_time_of_a_call_that_hangs(rig, tmp_path):
 
 
 def test_the_history_has_no_reading_of_a_driver_that_has_failed(rig):
-    class Gauge(trainline.Driver):
+    class Gauge(device_halls.Measured):
         pressure = trainline.Property(2.0)
         gain = trainline.Setting(5.0)
 

@@ -18,7 +18,7 @@ from trainline_check.rig.waiting import wait_for
 MOTOR = '[[devices]]\nname = "M"\nclass = "motor"\n'
 
 
-class Gauge(trainline.Driver):
+class Gauge(device_halls.Measured):
     pressure = trainline.Property(1.0)
 
 

@@ -20,7 +20,7 @@ std::vector<DepotEntry> collect_with(unsigned brokers_up) {
     answers.emplace_back([&link, found] { link->on_answer(found); });
   };
   link.emplace(config, answer, [brokers_up] { return brokers_up; });
-  return link->collect(1, {});
+  return link->collect(1, {}).entries;
 }
 
 TEST(DepotLink, OutwaitsItsPatienceOnlyForADepotWhoseBrokerIsUp) {

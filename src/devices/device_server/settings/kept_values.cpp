@@ -50,6 +50,20 @@ std::optional<Value> readmit(const Property& property, const Value& value, bool 
   }
 }
 
+std::optional<Value> readmit(const Property& property, const KeptValues::Values& stored) {
+  return readmit(property, stored.at(property.name),
+                 stored_or_default<std::string>(stored, note_name(property)) == kDriversOwn);
+}
+
+Value goal_in(const KeptValues::Values& stored, const Property& property) {
+  const auto goal = stored.find(goal_name(property));
+  return goal == stored.end() ? Value{} : goal->second;
+}
+
+Value shown_of(const Setting& setting) {
+  return setting.state() == Setting::State::lost ? Value{} : setting.record().value;
+}
+
 }  // namespace
 
 KeptValues::KeptValues(const Group& group, std::function<void()> on_unwritten,
@@ -75,31 +89,58 @@ std::vector<Value> KeptValues::load(const std::string& device, const Values& sto
   std::vector<Value> values;
   for (std::uint32_t index = 0; index < group_.properties().size(); ++index) {
     const Property& property = group_.properties()[index];
-    const auto note = stored_or_default<std::string>(stored, note_name(property));
     const bool is_stored = group_.starts_with_stored_values && stored.contains(property.name);
-    std::optional<Value> value = property.initial;
-    if (is_stored) value = readmit(property, stored.at(property.name), note == kDriversOwn);
-    if (!value) {
+    const std::optional<Value> value = is_stored ? readmit(property, stored) : std::nullopt;
+    if (is_stored && !value) {
       spdlog::warn("{}: the stored {} no longer fits its type or limits", device, property.name);
     }
-    values.push_back(value.value_or(property.initial));
     if (!has_setting(index)) {
-      if (is_stored) remembered_.insert(index);
+      values.push_back(value.value_or(group_.is_measured(index) ? Value{} : property.initial));
+      if (value) remembered_.insert(index);
       if (is_stored && doubts_readings) add_name(doubtful_readings_, property.name);
       continue;
     }
-
-    const bool is_lost = group_.confirms_settings && (!value || note == kLost);
-    const auto goal = stored.find(goal_name(property));
-    const Value taken = goal == stored.end() ? Value{} : goal->second;
-    Setting::State state = is_lost ? Setting::State::lost : Setting::State::reached;
-    if (!is_lost && group_.confirms_settings && note == kTripped) state = Setting::State::tripped;
-    Setting setting({values.back(), state, readmit(property, taken, false).value_or(Value{})});
+    const auto note = stored_or_default<std::string>(stored, note_name(property));
+    Setting setting = setting_from(property, stored);
+    values.push_back(shown_of(setting));
     if (note == kCopied || maybe_outdated_) setting.on_maybe_outdated();
-    if (is_lost) values.back() = {};
-    settings_.emplace(index, Entry{std::move(setting), note, taken});
+    settings_.emplace(index, Entry{std::move(setting), note, goal_in(stored, property)});
   }
   return values;
+}
+
+Setting KeptValues::setting_from(const Property& property, const Values& stored) const {
+  const auto note = stored_or_default<std::string>(stored, note_name(property));
+  const std::optional<Value> value =
+      stored.contains(property.name) ? readmit(property, stored) : property.initial;
+  Setting::State state = Setting::State::reached;
+  if (group_.confirms_settings && note == kTripped) state = Setting::State::tripped;
+  if (group_.confirms_settings && (!value || note == kLost)) state = Setting::State::lost;
+  return Setting({value.value_or(property.initial), state,
+                  readmit(property, goal_in(stored, property), false).value_or(Value{})});
+}
+
+std::map<std::uint32_t, Value> KeptValues::adopt(const Values& missed) {
+  const std::lock_guard lock(mutex_);
+  std::map<std::uint32_t, Value> shown;
+  for (auto& [index, entry] : settings_) {
+    const Property& property = group_.properties()[index];
+    const bool is_named = missed.contains(property.name) || missed.contains(note_name(property));
+    if (!is_named || entry.setting.state() != Setting::State::copied) continue;
+    Values record = missed;
+    record.try_emplace(property.name, entry.setting.record().value);
+    entry.setting = setting_from(property, record);
+    shown[index] = shown_of(entry.setting);
+    entry.setting.on_maybe_outdated();
+    keep_setting(index, true);
+  }
+  if (doubtful_readings_.empty()) return shown;
+  for (const std::uint32_t index : remembered_) {
+    const Property& property = group_.properties()[index];
+    const auto value = missed.contains(property.name) ? readmit(property, missed) : std::nullopt;
+    if (value) add_unwritten(property.name, shown[index] = *value);
+  }
+  return shown;
 }
 
 void KeptValues::begin() {
@@ -137,7 +178,23 @@ void KeptValues::remember(std::uint32_t property, Value value) {
 
 KeptValues::Values KeptValues::take_unwritten() {
   const std::lock_guard lock(mutex_);
-  return std::exchange(unwritten_, {});
+  Values taken = std::exchange(unwritten_, {});
+  if (group_.confirms_settings) last_taken_ = taken;
+  return taken;
+}
+
+KeptValues::Values KeptValues::number_unwritten(std::int64_t number) {
+  const std::lock_guard lock(mutex_);
+  Values values = unwritten_;
+  values.insert(last_taken_.begin(), last_taken_.end());
+  values.erase(kWrittenThrough);
+  add_unwritten(kWrittenThrough, number);
+  return values;
+}
+
+bool KeptValues::is_remembered(std::uint32_t property) const {
+  const std::lock_guard lock(mutex_);
+  return remembered_.contains(property);
 }
 
 Setting::Record KeptValues::record_of(const Setting& setting) const {
@@ -291,8 +348,9 @@ std::map<std::uint32_t, Value> KeptValues::for_new_driver() {
   // What an earlier driver has read may be of any age. A first value would be no truer.
   for (std::uint32_t property = 0; property < group_.find(Common::state); ++property) {
     const Property& declared = group_.properties()[property];
-    if (declared.access == Access::read_only && type_of(declared.initial) == Type::unknown &&
-        !remembered_.contains(property)) {
+    const bool has_no_first =
+        declared.access == Access::read_only && type_of(declared.initial) == Type::unknown;
+    if ((has_no_first || group_.is_measured(property)) && !remembered_.contains(property)) {
       values.emplace(property, Value{});
     }
   }

@@ -25,6 +25,7 @@ class KeptValues {
   // If a device has this value, and it is true, all its values may be outdated. Like the other
   // names that are stored beside properties, it has a space.
   static constexpr const char* kMaybeOutdated = "maybe outdated";
+  static constexpr const char* kWrittenThrough = "written through";
 
   // `on_unwritten` must have take_unwritten() called later. `on_setting` follows each change of
   // one.
@@ -38,11 +39,18 @@ class KeptValues {
 
   void keep(const Values& values);
   void remember(std::uint32_t property, Value value);  // Unless has_setting().
+  [[nodiscard]] bool is_remembered(std::uint32_t property) const;
   [[nodiscard]] bool has_setting(std::uint32_t property) const;
   // Does nothing unless has_setting(). `event` must not call this object.
   void change(std::uint32_t property, const std::function<void(Setting&)>& event,
               bool even_if_unchanged = false);
   Values take_unwritten();
+  // Those, and the last that were taken, which may not be written yet. kWrittenThrough gets the
+  // number, and is written along with them.
+  Values number_unwritten(std::int64_t number);
+  // Takes values that were missed at the start, in place of those that nobody has confirmed or
+  // changed since. They stay in doubt. Returns what to show, by property.
+  std::map<std::uint32_t, Value> adopt(const Values& missed);
   [[nodiscard]] std::uint64_t changes() const { return changes_; }
 
   // The properties whose settings do not let a driver start, or would not if it had hardware.
@@ -58,6 +66,7 @@ class KeptValues {
   std::map<std::uint32_t, Value> for_new_driver();
 
  private:
+  [[nodiscard]] Setting setting_from(const Property& property, const Values& stored) const;
   [[nodiscard]] Setting::Record record_of(const Setting& setting) const;
   [[nodiscard]] std::vector<Value> values_to_start_with(std::uint32_t property) const;
   [[nodiscard]] std::string names_in(Setting::State state) const;
@@ -83,6 +92,7 @@ class KeptValues {
   bool has_values_ = false;
   bool has_tenure_ = false;
   Values unwritten_;
+  Values last_taken_;
 };
 
 }  // namespace trainline::devices

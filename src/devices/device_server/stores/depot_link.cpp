@@ -27,6 +27,12 @@ std::vector<Peer> DepotLink::depots() {
   return peers;
 }
 
+std::set<unsigned> DepotLink::all() {
+  const std::lock_guard lock(mutex_);
+  const auto indices = std::views::iota(0U, static_cast<unsigned>(depots().size()));
+  return {indices.begin(), indices.end()};
+}
+
 void DepotLink::send_to_all(const Deposit& deposit) {
   Outbox out;
   for (const Peer& depot : depots()) out[depot].emplace_back(deposit);
@@ -48,22 +54,27 @@ void DepotLink::deposit(std::int64_t life, std::vector<DepotEntry> entries, Done
   }
 }
 
-std::vector<DepotEntry> DepotLink::collect(std::int64_t life, Duration patience) {
+DepotLink::Collection DepotLink::collect(std::int64_t life, Duration patience,
+                                         const std::set<unsigned>& only,
+                                         const std::stop_token& stop) {
   std::vector<DepotEntry> entries;
   std::unique_lock lock(mutex_);
-  std::map<Peer, Inquiry> open;
-  for (const Peer& depot : depots()) open[depot] = {++last_id_, life};
+  const std::vector<Peer> all = depots();
+  std::map<unsigned, Inquiry> open;
+  for (unsigned index = 0; index < all.size(); ++index) {
+    if (only.empty() || only.contains(index)) open[index] = {++last_id_, life};
+  }
   Instant last_heard = std::chrono::steady_clock::now();
-  const auto waits = [&, asked = open.size()] {
+  const auto waits = [&] {
     const Duration silence = std::chrono::steady_clock::now() - last_heard;
-    const bool one_is_slow = asked - open.size() < brokers_up_();
+    const bool one_is_slow = all.size() - open.size() < brokers_up_();
     return silence < patience || (one_is_slow && silence < kPatienceForASlowOne);
   };
-  while (!open.empty() && waits()) {
+  while (!open.empty() && waits() && !stop.stop_requested()) {
     Outbox out;
     for (const auto& [depot, inquiry] : open) {
       inquiries_.try_emplace(inquiry.id);
-      out[depot].emplace_back(inquiry);
+      out[all[depot]].emplace_back(inquiry);
     }
     send_(std::move(out));
     answered_.wait_for(lock, kAskAgainAfter);
@@ -79,7 +90,8 @@ std::vector<DepotEntry> DepotLink::collect(std::int64_t life, Duration patience)
     }
   }
   inquiries_.clear();
-  return entries;
+  const auto silent = std::views::keys(open);
+  return {std::move(entries), {silent.begin(), silent.end()}};
 }
 
 void DepotLink::on_answer(DepotAnswer answer) {

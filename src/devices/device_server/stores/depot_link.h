@@ -6,6 +6,8 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -24,9 +26,17 @@ class DepotLink {
 
   // Calls `done` once each entry is on the disk of some depot, or none has answered for 15 s.
   void deposit(std::int64_t life, std::vector<DepotEntry> entries, Done done);
+  struct Collection {
+    std::vector<DepotEntry> entries;
+    std::set<unsigned> silent;  // The control nodes whose depots have not given all.
+  };
   // All that the depots have of that life, but for those that stay silent for `patience`. Blocks.
   // While more brokers are up than depots have answered, some depot is only slow, and gets 5 s.
-  std::vector<DepotEntry> collect(std::int64_t life, Duration patience);
+  // `only` names the control nodes to ask, if not all. For one thread at a time.
+  Collection collect(std::int64_t life, Duration patience, const std::set<unsigned>& only = {},
+                     const std::stop_token& stop = {});
+
+  std::set<unsigned> all();  // The control nodes.
 
   void on_answer(DepotAnswer answer);
   void on_tick();

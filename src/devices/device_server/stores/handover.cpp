@@ -23,7 +23,8 @@ Values first_values_for(const Values& stored, const Group& group) {
   Values values;
   for (const auto& [name, value] : stored) {
     const auto property = group.find(name);
-    values[name] = property ? group.properties()[*property].initial : Value{};
+    const bool has_first = property && !group.is_measured(*property);
+    values[name] = has_first ? group.properties()[*property].initial : Value{};
   }
   return values;
 }

@@ -22,6 +22,7 @@ constexpr const char* kOwner = "*";
 constexpr const char* kRound = "copy round";
 constexpr const char* kChange = "last change";
 constexpr const char* kLoss = "values lost";
+constexpr std::string_view kUnheard = "unheard life ";  // Has the round that the disk then had.
 // Copies that hold only a number, in place of their round.
 constexpr const char* kLateChange = "* late change";
 constexpr const char* kWholeLife = "* whole life";
@@ -52,6 +53,8 @@ std::int64_t number_in(const Value& value) {
   const auto* number = std::get_if<std::int64_t>(&value);
   return number != nullptr ? *number : 0;
 }
+
+std::string unheard_name(std::int64_t life) { return std::string(kUnheard) + std::to_string(life); }
 
 class Allowance {
  public:
@@ -139,22 +142,64 @@ std::map<std::string, SettingsStore::Values> SettingsCopy::read_values(Registry&
   return devices;
 }
 
-SettingsCopy::Copies SettingsCopy::with_deposits(Copies copies, const Value& life,
-                                                 bool is_behind) const {
-  if (number_in(life) == 0) return copies;
-  const Duration patience = is_behind ? kPatienceForDepotsIfBehind : kPatienceForDepots;
-  for (const DepotEntry& entry : depots_.collect(number_in(life), patience)) {
+SettingsCopy::Copies SettingsCopy::with_deposits(Copies copies,
+                                                 const std::vector<DepotEntry>& entries) {
+  for (const DepotEntry& entry : entries) {
     auto copy = from_archive<Copy>(entry.bytes);
     if (copy && copy->round > copies[entry.name].round) copies[entry.name] = std::move(*copy);
   }
   return copies;
 }
 
+// It is stored and copied, so that later lives go on asking.
+void SettingsCopy::note_unheard(SettingsStore::Values& own, std::int64_t life,
+                                std::int64_t disk_round, const std::set<unsigned>& silent,
+                                const Copies& newest) {
+  if (!silent.empty()) {
+    const std::string name = unheard_name(life);
+    note(kOwner, name, own[name] = disk_round);
+    store(kOwner, {{name, disk_round}});
+  }
+  for (const auto& [name, value] : own) {
+    if (!name.starts_with(kUnheard) || type_of(value) != Type::integer) continue;
+    const std::int64_t each = std::stoll(name.substr(kUnheard.size()));
+    unheard_[each] = {.disk_round = number_in(value)};
+    silent_[each] = each == life ? silent : depots_.all();
+  }
+  if (unheard_.empty()) return;
+  for (const auto& [name, copy] : newest) known_rounds_[name] = copy.round;
+}
+
+std::unique_ptr<LateDepots> SettingsCopy::ask_late_depots(const OnMissed& on_missed) {
+  if (unheard_.empty()) return nullptr;
+  return std::make_unique<LateDepots>(depots_, silent_,
+                                      std::bind_front(&SettingsCopy::on_late, this, on_missed));
+}
+
+void SettingsCopy::on_late(const OnMissed& on_missed, std::int64_t life,
+                           std::vector<DepotEntry> entries, bool is_last) {
+  Unheard& unheard = unheard_.at(life);
+  Overtakers::extract(entries);
+  std::map<std::string, SettingsStore::Values> missed;
+  for (auto& [name, copy] : with_deposits({}, entries)) {
+    std::int64_t& known = known_rounds_[name];
+    if (copy.round <= std::max(known, unheard.disk_round)) continue;
+    known = copy.round;
+    missed[copy.device][copy.property] = std::move(copy.value);
+  }
+  for (auto& [device, values] : missed) on_missed(device, std::move(values));
+  // The devices store those later, so only a life that finds nothing new ends the search.
+  unheard.has_news = unheard.has_news || !missed.empty();
+  if (!is_last || unheard.has_news) return;
+  note(kOwner, unheard_name(life), {});
+  store(kOwner, {{unheard_name(life), {}}});
+}
+
 void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& stored, bool disk_wins,
                              Syncer& syncer) {
   if (disk_wins) registry_.remove_copies(server_);
   Copies copies = read_all(registry_, server_);
-  const Value last_life = copies[Registry::kLife].value;
+  const std::int64_t last_life = number_in(copies[Registry::kLife].value);
   const auto take_number = [&](const char* name) {
     const auto copy = copies.extract(name);
     return copy ? copy.mapped().round : 0;
@@ -162,8 +207,13 @@ void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& store
   const Watermark disk{number_in(stored[kOwner][kRound]), number_in(stored[kOwner][kChange])};
   Watermark copied{take_number(Registry::kLife), take_number(kLateChange)};
   const bool is_whole = take_number(kWholeLife) == copied.round;
-  const Copies newest =
-      is_whole ? copies : with_deposits(copies, last_life, disk.round < copied.round);
+  DepotLink::Collection deposits;
+  if (!is_whole && last_life != 0 && last_life != life_id_) {
+    deposits = depots_.collect(
+        last_life, disk.round < copied.round ? kPatienceForDepotsIfBehind : kPatienceForDepots);
+  }
+  std::vector<DepotEntry> overtakers = Overtakers::extract(deposits.entries);
+  const Copies newest = with_deposits(copies, deposits.entries);
   for (const auto& [name, copy] : newest) copied.round = std::max(copied.round, copy.round);
   const bool has_no_copy = copied.round == 0 && stored[kOwner][kLoss] == Value{true};
   if (!maybe_outdated_) maybe_outdated_ = has_no_copy || may_be_outdated(disk, copied, is_whole);
@@ -174,11 +224,18 @@ void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& store
     if (copy.round <= disk.round) continue;
     stored[copy.device][copy.property] = missed[copy.device][copy.property] = copy.value;
   }
+  for (const auto& [device, values] : Overtakers::missed_by(stored, std::move(overtakers))) {
+    maybe_outdated_ = true;
+    for (const auto& [name, value] : values) stored[device][name] = missed[device][name] = value;
+  }
   for (auto& [device, values] : stored) {
     if (!*maybe_outdated_ || device == kOwner) continue;
     values[KeptValues::kMaybeOutdated] = missed[device][KeptValues::kMaybeOutdated] = true;
   }
   for (const auto& [device, values] : missed) store(device, values);
+  std::unique_lock lock(mutex_);
+  round_ = round;  // Or a sync of what an earlier call has noted would store a lower one.
+  lock.unlock();
   store(kOwner, {{kRound, round}, {kChange, round}, {kLoss, false}});
   // Or a power cut would leave the disk behind the copy, as an old one is.
   const auto synced = std::make_shared<std::promise<void>>();
@@ -191,9 +248,14 @@ void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& store
         "nodes",
         missed.size());
   }
-  const std::lock_guard lock(mutex_);
-  life_ = round_ = round;
+  overtakers_.begin(round);
+  lock.lock();
+  life_ = round;
   found_ = std::move(copies);
+  lock.unlock();
+  if (last_life == life_id_) return;  // An earlier call has got this far.
+  if (!*maybe_outdated_) deposits.silent.clear();
+  note_unheard(stored[kOwner], last_life, disk.round, deposits.silent, newest);
 }
 
 void SettingsCopy::note_loss(std::map<std::string, SettingsStore::Values>& stored) {

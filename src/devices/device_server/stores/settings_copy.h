@@ -4,14 +4,18 @@
 #include <condition_variable>
 #include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
 
 #include "device_server/ownership/registry.h"
 #include "device_server/stores/depot_link.h"
+#include "device_server/stores/late_depots.h"
+#include "device_server/stores/overtakers.h"
 #include "device_server/stores/settings_store.h"
 #include "device_server/stores/syncer.h"
 
@@ -30,6 +34,7 @@ namespace trainline::devices {
 class SettingsCopy {
  public:
   using Done = std::function<void(bool copied)>;
+  using OnMissed = std::function<void(const std::string& device, SettingsStore::Values)>;
 
   SettingsCopy(const Config& config, std::string server, SettingsStore& settings,
                DepotLink& depots);
@@ -40,8 +45,12 @@ class SettingsCopy {
   // been lost, each device in `stored` gets KeptValues::kMaybeOutdated.
   void reconcile(std::map<std::string, SettingsStore::Values>& stored, bool disk_wins,
                  Syncer& syncer);
+  // After that, if some depots have not answered for a disk that was lost: goes on asking them, and
+  // gives `on_missed` each device's newer values, on another thread. Null if there are none to ask.
+  std::unique_ptr<LateDepots> ask_late_depots(const OnMissed& on_missed);
   // Before that, if the disk has had values that are gone. Only a whole copy makes up for them.
   void note_loss(std::map<std::string, SettingsStore::Values>& stored);
+  Overtakers& overtakers() { return overtakers_; }
   // Of any server, by device. It throws as reconcile() does, and may not run beside that.
   std::map<std::string, SettingsStore::Values> read_values(Registry& registry,
                                                            const std::string& server);
@@ -74,9 +83,18 @@ class SettingsCopy {
 
   using Waiters = std::map<std::string, std::vector<Done>>;  // By device.
   struct Call;
+  // An earlier life whose deposits not all depots have given.
+  struct Unheard {
+    std::int64_t disk_round = 0;  // The disk had all up to it.
+    bool has_news = false;
+  };
 
   Copies read_all(Registry& registry, const std::string& server);
-  [[nodiscard]] Copies with_deposits(Copies copies, const Value& life, bool is_behind) const;
+  static Copies with_deposits(Copies copies, const std::vector<DepotEntry>& entries);
+  void note_unheard(SettingsStore::Values& own, std::int64_t life, std::int64_t disk_round,
+                    const std::set<unsigned>& silent, const Copies& newest);
+  void on_late(const OnMissed& on_missed, std::int64_t life, std::vector<DepotEntry> entries,
+               bool is_last);
   // These three with the lock held. They return those that are to wait no longer.
   Waiters take_awaited(Call& call);
   void take_others(Call& call);
@@ -88,13 +106,18 @@ class SettingsCopy {
   SettingsStore& settings_;
   DepotLink& depots_;
   const std::int64_t life_id_;  // Unlike its rounds, no takeover brings it back.
-  const double share_;          // Of what all the hall's servers may send.
-  Registry registry_;           // For reconcile(), and then for the thread.
+  Overtakers overtakers_{depots_, life_id_};
+  const double share_;  // Of what all the hall's servers may send.
+  Registry registry_;   // For reconcile(), and then for the thread.
   std::size_t page_size_ = 1000;
   std::optional<bool> maybe_outdated_;    // By the copy as it was before this life wrote to it.
   std::atomic<std::int64_t> life_ = 0;    // Its first round.
   Copies unsynced_;                       // For sync().
   std::optional<Instant> failing_since_;  // For the thread.
+  // For reconcile(), and then for the thread of LateDepots.
+  std::map<std::int64_t, Unheard> unheard_;
+  LateDepots::Silent silent_;
+  std::map<std::string, std::int64_t> known_rounds_;  // By name.
 
   std::mutex mutex_;
   std::condition_variable_any wake_;

@@ -71,12 +71,12 @@ bool WriteQueue::offer(std::function<void()> job) {
   return true;
 }
 
-void WriteQueue::await() {
+bool WriteQueue::await() {
   const Instant stalled = std::chrono::steady_clock::now() + WriteThread::kPatience - thread_.lag();
   std::unique_lock lock(mutex_);
   const auto written = [this, wanted = posted_] { return done_ >= wanted; };
   changed_.wait_until(lock, stalled, [&] { return written() || stops_ != 0; });
-  changed_.wait_until(lock, std::min(stalled, patience_ends_), written);
+  return changed_.wait_until(lock, std::min(stalled, patience_ends_), written);
 }
 
 void WriteQueue::on_stop_arrived() {

@@ -50,7 +50,8 @@ class WriteQueue {
   void post(std::function<void()> job);
   bool offer(std::function<void()> job);  // Drops it if the thread is full.
   // Waits for the jobs so far, unless the disk has stalled. It holds up a stop for only a moment.
-  void await();
+  // Returns whether they have ended.
+  bool await();
 
   void on_stop_arrived();
   void on_stop_done();
