@@ -12,3 +12,6 @@ target_link_libraries(bench_spots PRIVATE trainline_processing)
 
 add_executable(bench_stages stages_bench.cpp)
 target_link_libraries(bench_stages PRIVATE trainline_processing benchmark::benchmark)
+
+add_executable(bench_measured measured_bench.cpp)
+target_link_libraries(bench_measured PRIVATE trainline_processing)

@@ -94,6 +94,49 @@ TEST(StageCorrection, TheShortWayGivesWhatThePortablePathDoes) {
   }
 }
 
+// Nearly all pixels are dim and in the first stage, as in measured frames.
+std::vector<std::uint16_t> usual_frame(const Shape& shape, std::mt19937& random) {
+  std::vector<std::uint16_t> frame(shape.frame_words());
+  for (std::uint16_t& word : frame) word = random() % (random() % 700 == 0 ? 65536 : 4000);
+  return frame;
+}
+
+TEST(StageCorrection, FramesTogetherGiveWhatEachDoesAloneOnThePortablePath) {
+  for (const GainStages kind : {GainStages::none, GainStages::jungfrau, GainStages::agipd}) {
+    const Shape shape{1, 2, 200, 131, kind};
+    const std::size_t pixels = shape.frame_pixels();
+    ImportedArrays arrays{drawn(shape, shape.stages(), 2000, 3000),
+                          drawn(shape, shape.stages(), 50, 80)};
+    // One gives too many photons for a count. The others' ADU overflow a lane's sum of 32 bits.
+    arrays.gain.values[5000] = 0.001;
+    for (std::size_t at = 8192; at < 12288; ++at) arrays.gain.values[at] = 0.03;
+    if (kind == GainStages::agipd) arrays.threshold = drawn(shape, 2, 9000, 16000);
+    const Bytes constants = imported(shape, std::move(arrays));
+    const auto corrector = [&](SimdPath path) {
+      return Corrector(shape, 0, constants, Processing::photons, {5000, false, 16383},
+                       {.regions = {{"some", 0, 160, 3, 9, 100}}}, path);
+    };
+    std::mt19937 random(shape.stages());
+    std::vector<std::vector<std::uint16_t>> words(24), wanted(24), photons(24);
+    std::vector<RawFrame> frames;
+    std::vector<FrameSums> sums;
+    for (unsigned i = 0; i < words.size(); ++i) {
+      words[i] = usual_frame(shape, random);
+      wanted[i].resize(i % 5 == 0 ? 0 : pixels);
+      photons[i].resize(wanted[i].size());
+      const unsigned cell = i == 7 ? 9 : i / 20;  // The constants lack cell 9.
+      frames.push_back({std::as_bytes(std::span(words[i])), 0, cell, {}, {}, photons[i]});
+      sums.push_back(
+          corrector(SimdPath::portable).correct(frames[i].words, 0, {}, wanted[i], cell));
+    }
+    for (const SimdPath path : simd_paths()) {
+      for (auto& counts : photons) std::ranges::fill(counts, 12345);
+      EXPECT_EQ(corrector(path).correct_together(frames), sums) << simd_path_name(path);
+      EXPECT_TRUE(photons == wanted) << simd_path_name(path);
+    }
+  }
+}
+
 TEST(StageMaps, AMaskDestroysNoGain) {
   const Shape shape{1, 2, 4, 4, GainStages::jungfrau};
   FloatPlanes mask{2, 1, 16, std::vector<float>(32)};

@@ -346,21 +346,43 @@ FrameSums Corrector::unmeasured() const {
 FrameSums Corrector::correct(std::span<const std::byte> frame, unsigned position,
                              std::span<std::int16_t> corrected, std::span<std::uint16_t> photons,
                              std::optional<unsigned> cell, GainMode mode) const {
+  const RawFrame one{frame, position, cell, mode, corrected, photons};
+  return correct_together({&one, 1}).front();
+}
+
+std::vector<FrameSums> Corrector::correct_together(std::span<const RawFrame> frames) const {
   const Shape& shape = plan_.shape;
   const std::size_t pixels = shape.frame_pixels();
-  check(frame.size() == shape.frame_bytes() && position < shape.frames &&
-            (corrected.empty() || corrected.size() == pixels) &&
-            (photons.empty() || photons.size() == pixels),
-        "frames are whole");
-  if (!fits(cell.value_or(position), mode)) {
-    std::ranges::fill(corrected, kMaskedPixel);
-    std::ranges::fill(photons, kUnknownCount);
-    return unmeasured();
+  std::vector<FrameSums> sums(frames.size());
+  std::vector<StageFrame> by_stage;
+  std::vector<std::size_t> places;  // Of those.
+  for (std::size_t i = 0; i < frames.size(); ++i) {
+    const auto& [words, position, cell, mode, corrected, photons] = frames[i];
+    check(words.size() == shape.frame_bytes() && position < shape.frames &&
+              (corrected.empty() || corrected.size() == pixels) &&
+              (photons.empty() || photons.size() == pixels),
+          "frames are whole");
+    if (!fits(cell.value_or(position), mode)) {
+      std::ranges::fill(corrected, kMaskedPixel);
+      std::ranges::fill(photons, kUnknownCount);
+      sums[i] = unmeasured();
+    } else if (plan_.stage_maps) {
+      by_stage.push_back({words, cell.value_or(position), mode, {corrected, photons}});
+      places.push_back(i);
+    } else {
+      sums[i] = correct_with_bad_cells(words, position, corrected, photons);
+    }
   }
-  if (plan_.stage_maps) {
-    return correct_by_stage(plan_, path_, frame, cell.value_or(position), mode,
-                            {corrected, photons});
-  }
+  const std::vector<FrameSums> found = correct_by_stage(plan_, path_, by_stage);
+  for (std::size_t i = 0; i < found.size(); ++i) sums[places[i]] = found[i];
+  return sums;
+}
+
+FrameSums Corrector::correct_with_bad_cells(std::span<const std::byte> frame, unsigned position,
+                                            std::span<std::int16_t> corrected,
+                                            std::span<std::uint16_t> photons) const {
+  const Shape& shape = plan_.shape;
+  const std::size_t pixels = shape.frame_pixels();
   const std::span<const std::uint32_t> bad_cells = bad_cells_in(shape, plan_.constants, position);
   if (bad_cells.empty()) return correct_one_stage(frame, position, corrected, photons);
 
@@ -379,14 +401,6 @@ FrameSums Corrector::correct(std::span<const std::byte> frame, unsigned position
   return sums;
 }
 
-std::vector<FrameSums> Corrector::correct_together(std::span<const RawFrame> frames) const {
-  std::vector<FrameSums> sums;
-  for (const RawFrame& it : frames) {
-    sums.push_back(correct(it.words, it.position, it.corrected, it.photons, it.cell, it.mode));
-  }
-  return sums;
-}
-
 void Corrector::render(std::span<const std::byte> frame, unsigned position, std::span<float> out,
                        std::optional<unsigned> cell, GainMode mode) const {
   const Shape& shape = plan_.shape;
@@ -400,7 +414,8 @@ void Corrector::render(std::span<const std::byte> frame, unsigned position, std:
   if (plan_.stage_maps) {
     Plan plain = plan_;
     plain.common_mode = false;
-    correct_by_stage(plain, path_, frame, cell.value_or(position), mode, {.calibrated = out});
+    const StageFrame one{frame, cell.value_or(position), mode, {.calibrated = out}};
+    correct_by_stage(plain, path_, {&one, 1});
     return;
   }
   const std::span offsets = offsets_in(shape, plan_.constants).subspan(position * out.size());

@@ -86,6 +86,10 @@ class Corrector {
   [[nodiscard]] const Plan& plan() const { return plan_; }
 
  private:
+  [[nodiscard]] FrameSums correct_with_bad_cells(std::span<const std::byte> frame,
+                                                 unsigned position,
+                                                 std::span<std::int16_t> corrected,
+                                                 std::span<std::uint16_t> photons) const;
   [[nodiscard]] FrameSums correct_one_stage(std::span<const std::byte> frame, unsigned position,
                                             std::span<std::int16_t> corrected,
                                             std::span<std::uint16_t> photons) const;

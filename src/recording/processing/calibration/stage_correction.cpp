@@ -22,11 +22,12 @@ namespace {
 constexpr float kNoValue = std::numeric_limits<float>::quiet_NaN();
 // Most blocks have only pixels in the first stage, and need no other stage's constants.
 constexpr std::size_t kBlock = 64;
-constexpr std::size_t kPrefetchAhead = 2048;  // In pixels.
-constexpr std::size_t kMostWaiting = 8;       // Blocks.
-constexpr std::size_t kTilePixels = 2048;     // They stay in L1 cache, and cannot overflow a sum.
+constexpr std::size_t kPrefetchAhead = 2048;                 // In pixels.
+constexpr std::size_t kMostWaiting = 8;                      // Blocks.
+constexpr std::size_t kTilePixels = StagePass::kTilePixels;  // They cannot overflow a sum.
 // With more unknown pixels than this, a tile is done faster whole than pixel by pixel.
-constexpr std::size_t kMostLeftOut = 48;
+constexpr std::size_t kMostLeftOut = 96;
+constexpr std::size_t kMostTurns = 16;  // The tiles of so many frames fit L2 cache.
 constexpr float kLargest = 32767;
 constexpr float kCommonModeSteps = 64;  // Common mode is found in so many parts of a photon.
 
@@ -147,16 +148,17 @@ TRAINLINE_INLINE void calibrate_block(const Input in, std::size_t first, std::si
 // Corrects a frame a few rows at a time: a row of chips if common mode is subtracted.
 class StageCorrection {
  public:
-  StageCorrection(const Corrector::Plan& plan, SimdPath path, std::span<const std::byte> frame,
-                  unsigned cell, GainMode mode, const ModeArrays<ViewOf>& arrays,
-                  const StageOutputs& outputs)
+  StageCorrection(const Corrector::Plan& plan, SimdPath path, const StageFrame& given)
       : plan_(plan),
         shape_(plan.shape),
         path_(path),
-        outputs_(outputs),
+        outputs_(given.outputs),
         tile_rows_(plan.common_mode ? kChipSide
                                     : std::max<std::size_t>(1, kTilePixels / shape_.cols)) {
+    const auto& [frame, cell, mode, outputs] = given;
     const StageMaps& maps = plan.stage_maps.value();
+    const ModeArrays<ViewOf>* const arrays = maps.for_frame(shape_, cell, mode);
+    check(arrays != nullptr, "the constants fit the frame");
     thread_local std::vector<float> values;
     thread_local std::vector<State> states;
     values.resize(tile_rows_ * shape_.cols);
@@ -165,10 +167,10 @@ class StageCorrection {
     states_ = states.data();
 
     in_.analog = frame.data();
-    in_.scale = arrays.scale(shape_.gain_stages, plan.conversion);
+    in_.scale = arrays->scale(shape_.gain_stages, plan.conversion);
     for (unsigned stage = 0; stage < 3; ++stage) {
-      in_.pedestal[stage] = arrays.pedestal.at(cell, stage % shape_.stages()).data();
-      in_.gain[stage] = arrays.gain.at(cell, stage % shape_.stages()).data();
+      in_.pedestal[stage] = arrays->pedestal.at(cell, stage % shape_.stages()).data();
+      in_.gain[stage] = arrays->gain.at(cell, stage % shape_.stages()).data();
       const bool is_told = shape_.planes() == 1 || maps.tells_stage(cell, stage);
       if (is_told && maps.fits_exposure(shape_, cell, stage, mode)) continue;
       thread_local std::vector<float> unknown;
@@ -190,12 +192,24 @@ class StageCorrection {
              plan.lit_photons,
              static_cast<float>(plan.conversion.adu_per_photon),
              outputs.photons.empty() ? nullptr : outputs.photons.data(),
-             outputs.calibrated.empty() ? nullptr : outputs.calibrated.data()};
+             outputs.calibrated.empty() ? nullptr : outputs.calibrated.data(),
+             path};
   }
 
-  TRAINLINE_INLINE FrameSums run() {
-    if (shape_.gain_stages == GainStages::jungfrau) return run_as<GainStages::jungfrau>();
-    return shape_.planes() == 2 ? run_as<GainStages::agipd>() : run_as<GainStages::none>();
+  [[nodiscard]] bool has_constants_of(const StageCorrection& other) const {
+    return in_.pedestal[0] == other.in_.pedestal[0] && in_.gain[0] == other.in_.gain[0];
+  }
+  void set_turn(unsigned turn, unsigned turns) {
+    pass_.turn = turn;
+    pass_.turns = turns;
+  }
+
+  [[nodiscard]] bool is_finished() const { return top_ >= shape_.rows; }
+  [[nodiscard]] const FrameSums& sums() const { return sums_; }
+
+  TRAINLINE_INLINE void do_tile() {
+    if (shape_.gain_stages == GainStages::jungfrau) return do_tile_as<GainStages::jungfrau>();
+    return shape_.planes() == 2 ? do_tile_as<GainStages::agipd>() : do_tile_as<GainStages::none>();
   }
 
  private:
@@ -203,18 +217,17 @@ class StageCorrection {
   [[nodiscard]] std::size_t count() const { return count_; }
 
   template <GainStages kKind>
-  TRAINLINE_INLINE FrameSums run_as() {
-    for (top_ = 0; top_ < shape_.rows; top_ += tile_rows_) {
-      rows_ = std::min(tile_rows_, shape_.rows - top_);
-      first_ = top_ * shape_.cols;
-      count_ = rows_ * shape_.cols;
-      if (take_short_way<kKind>()) continue;
+  TRAINLINE_INLINE void do_tile_as() {
+    rows_ = std::min(tile_rows_, shape_.rows - top_);
+    first_ = top_ * shape_.cols;
+    count_ = rows_ * shape_.cols;
+    if (!take_short_way<kKind>()) {
       calibrate<kKind>();
       if (plan_.common_mode) subtract_common_mode();
       add_regions();
       finish<kKind>();
     }
-    return sums_;
+    top_ += rows_;
   }
 
   // False if the tile needs more than that gives.
@@ -410,7 +423,7 @@ class StageCorrection {
   const Corrector::Plan& plan_;
   const Shape& shape_;
   SimdPath path_;
-  const StageOutputs& outputs_;
+  StageOutputs outputs_;
   std::size_t tile_rows_;
   Input in_;
   StagePass pass_;
@@ -423,22 +436,39 @@ class StageCorrection {
   FrameSums sums_;
 };
 
-FrameSums run_portably(StageCorrection& correction) { return correction.run(); }
-[[TRAINLINE_AVX2]] FrameSums run_with_avx2(StageCorrection& correction) { return correction.run(); }
-[[TRAINLINE_AVX512]] FrameSums run_with_avx512(StageCorrection& correction) {
-  return correction.run();
+TRAINLINE_INLINE void take_turns(std::span<StageCorrection> frames) {
+  while (!frames.back().is_finished()) {
+    for (StageCorrection& frame : frames) frame.do_tile();
+  }
 }
+
+void run_portably(std::span<StageCorrection> frames) { take_turns(frames); }
+[[TRAINLINE_AVX2]] void run_with_avx2(std::span<StageCorrection> frames) { take_turns(frames); }
+[[TRAINLINE_AVX512]] void run_with_avx512(std::span<StageCorrection> frames) { take_turns(frames); }
 
 }  // namespace
 
-FrameSums correct_by_stage(const Corrector::Plan& plan, SimdPath path,
-                           std::span<const std::byte> frame, unsigned cell, GainMode mode,
-                           const StageOutputs& outputs) {
-  const auto* arrays = plan.stage_maps.value().for_frame(plan.shape, cell, mode);
-  check(arrays != nullptr, "the constants fit the frame");
-  StageCorrection correction(plan, path, frame, cell, mode, *arrays, outputs);
-  if (path == SimdPath::avx512) return run_with_avx512(correction);
-  return path == SimdPath::avx2 ? run_with_avx2(correction) : run_portably(correction);
+std::vector<FrameSums> correct_by_stage(const Corrector::Plan& plan, SimdPath path,
+                                        std::span<const StageFrame> frames) {
+  constexpr std::array kPaths{run_portably, run_with_avx2, run_with_avx512};
+  std::vector<FrameSums> sums;
+  std::vector<StageCorrection> alike;
+  const auto correct_alike = [&] {
+    for (unsigned turn = 0; turn < alike.size(); ++turn) alike[turn].set_turn(turn, alike.size());
+    kPaths.at(raw(path))(alike);
+    for (const StageCorrection& it : alike) sums.push_back(it.sums());
+    alike.clear();
+  };
+  alike.reserve(std::min(frames.size(), kMostTurns));
+  for (const StageFrame& frame : frames) {
+    const StageCorrection next(plan, path, frame);
+    if (alike.size() == kMostTurns || (!alike.empty() && !next.has_constants_of(alike.back()))) {
+      correct_alike();
+    }
+    alike.push_back(next);
+  }
+  if (!alike.empty()) correct_alike();
+  return sums;
 }
 
 void find_stages(const Shape& shape, const std::optional<StageMaps>& maps,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "processing/calibration/corrector.h"
 
@@ -15,10 +16,16 @@ struct StageOutputs {
   std::span<float> calibrated;  // NaN where a pixel is bad, or its photons are unknown.
 };
 
-// The constants must fit the frame.
-FrameSums correct_by_stage(const Corrector::Plan& plan, SimdPath path,
-                           std::span<const std::byte> frame, unsigned cell, GainMode mode,
-                           const StageOutputs& outputs);
+struct StageFrame {
+  std::span<const std::byte> words;
+  unsigned cell = 0;
+  GainMode mode;
+  StageOutputs outputs;
+};
+
+// The constants must fit the frames. Neighbours that need the same ones take each tile in turn.
+std::vector<FrameSums> correct_by_stage(const Corrector::Plan& plan, SimdPath path,
+                                        std::span<const StageFrame> frames);
 
 // The stage of each pixel: 0, 1 or 2, or 3 if it is invalid. An AGIPD's frame needs `maps`.
 void find_stages(const Shape& shape, const std::optional<StageMaps>& maps,

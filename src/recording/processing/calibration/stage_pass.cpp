@@ -1,14 +1,14 @@
 #include "processing/calibration/stage_pass.h"
 
-#include <immintrin.h>
-
 #include <algorithm>
 #include <bit>
 #include <cmath>
 #include <cstring>
 #include <limits>
+#include <tuple>
 
 #include "processing/calibration/jungfrau.h"
+#include "processing/calibration/plain_pixels.h"
 
 #define TRAINLINE_AVX2_INLINE [[TRAINLINE_AVX2, gnu::always_inline]] inline
 
@@ -17,11 +17,10 @@ namespace {
 
 constexpr std::size_t kStep = 16;
 constexpr std::size_t kPrefetchAhead = 1024;  // In pixels.
-constexpr std::size_t kTilePixels = 2048;
-constexpr std::size_t kWordsAhead =
-    kTilePixels + 256;  // A tile begins with a look at all its words.
-// With more of a tile's pixels in later stages, it is faster to read every stage's constants.
-constexpr std::size_t kCrowd = 64;
+// With more than one of so many pixels in later stages, it is faster to read every stage's
+// constants.
+constexpr std::size_t kPixelsPerLater = 32;
+constexpr int kIntoL1 = 3, kIntoL2 = 2;
 constexpr float kNoValue = std::numeric_limits<float>::quiet_NaN();
 
 TRAINLINE_AVX2_INLINE __m256i load(const void* words, std::size_t at) {
@@ -30,9 +29,11 @@ TRAINLINE_AVX2_INLINE __m256i load(const void* words, std::size_t at) {
 }
 
 // The address may be past the end, which a prefetch ignores.
+template <int kInto = kIntoL1>
 TRAINLINE_AVX2_INLINE void prefetch(const void* values, std::size_t bytes) {
   const std::uintptr_t address = reinterpret_cast<std::uintptr_t>(values) + bytes;
-  __builtin_prefetch(reinterpret_cast<const void*>(address));  // NOLINT(performance-no-int-to-ptr)
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  __builtin_prefetch(reinterpret_cast<const void*>(address), 0, kInto);
 }
 
 TRAINLINE_AVX2_INLINE std::uint64_t total(__m256i lanes) {
@@ -58,15 +59,43 @@ TRAINLINE_AVX2_INLINE __m256i reaches_limit(const StagePass& pass, __m256i words
       _mm256_subs_epu16(_mm256_set1_epi16(static_cast<std::int16_t>(pass.limit)), words));
 }
 
-template <GainStages kKind>
+template <GainStages kKind, int kInto = kIntoL1>
 TRAINLINE_AVX2_INLINE void prefetch_words(const StageInput& in, std::size_t at) {
-  prefetch(in.analog, 2 * (at + kWordsAhead));
+  const std::size_t bytes = 2 * (at + StagePass::kTilePixels);
+  prefetch<kInto>(in.analog, bytes);
   if constexpr (kKind == GainStages::agipd) {
-    prefetch(in.gain_signal, 2 * (at + kWordsAhead));
-    prefetch(in.threshold[0], 2 * (at + kWordsAhead));
-    prefetch(in.threshold[1], 2 * (at + kWordsAhead));
+    prefetch<kInto>(in.gain_signal, bytes);
+    prefetch<kInto>(in.threshold[0], bytes);
+    prefetch<kInto>(in.threshold[1], bytes);
   }
 }
+
+// Asks for what comes next. Frames that take turns each ask for a share of the next tile's
+// constants, which then wait in L2 cache.
+class Fetcher {
+ public:
+  Fetcher(const StagePass& pass, std::size_t first, std::size_t count)
+      : next_(4 * (pass.turns == 1 ? first + kPrefetchAhead
+                                   : first + count + count * pass.turn / pass.turns)),
+        step_((2 * kPlainPixels + pass.turns - 1) / pass.turns) {}
+
+  template <GainStages kKind>
+  TRAINLINE_AVX2_INLINE void advance(const StagePass& pass, std::size_t at) {
+    pass.turns == 1 ? fetch<kKind, kIntoL1>(pass.in, at) : fetch<kKind, kIntoL2>(pass.in, at);
+  }
+
+ private:
+  template <GainStages kKind, int kInto>
+  TRAINLINE_AVX2_INLINE void fetch(const StageInput& in, std::size_t at) {
+    prefetch_words<kKind, kInto>(in, at);
+    for (int half = 0; half < 2; ++half, next_ += step_) {
+      prefetch<kInto>(in.pedestal[0], next_);
+      prefetch<kInto>(in.gain[0], next_);
+    }
+  }
+
+  std::size_t next_, step_;  // In bytes.
+};
 
 template <GainStages kKind>
 TRAINLINE_AVX2_INLINE Words read_words(const StagePass& pass, std::size_t at) {
@@ -89,12 +118,17 @@ TRAINLINE_AVX2_INLINE Words read_words(const StagePass& pass, std::size_t at) {
   return words;
 }
 
-// Quicker than read_words. A JUNGFRAU's stage bits put its word over the limit.
+// Whether none of two steps' pixels is later or odd. A JUNGFRAU's stage bits put its word over the
+// limit.
 template <GainStages kKind>
-TRAINLINE_AVX2_INLINE __m256i is_later_or_odd(const StagePass& pass, std::size_t at) {
-  const __m256i is_odd = reaches_limit(pass, load(pass.in.analog, at));
-  if constexpr (kKind == GainStages::agipd) return is_odd | read_words<kKind>(pass, at).is_later;
-  return is_odd;
+TRAINLINE_AVX2_INLINE bool are_plain(const StagePass& pass, std::size_t at) {
+  static_assert(kPlainPixels == 2 * kStep);
+  const std::byte* const words = pass.in.analog;
+  __m256i others = reaches_limit(pass, _mm256_max_epu16(load(words, at), load(words, at + kStep)));
+  if constexpr (kKind == GainStages::agipd) {
+    others |= read_words<kKind>(pass, at).is_later | read_words<kKind>(pass, at + kStep).is_later;
+  }
+  return _mm256_movemask_epi8(others) == 0;
 }
 
 template <int kHalf>
@@ -111,10 +145,6 @@ TRAINLINE_AVX2_INLINE __m256 as_floats(__m256i words) {
 TRAINLINE_AVX2_INLINE std::uint16_t bits_of(__m256i mask) {
   return _mm_movemask_epi8(
       _mm_packs_epi16(_mm256_castsi256_si128(mask), _mm256_extracti128_si256(mask, 1)));
-}
-
-TRAINLINE_AVX2_INLINE std::uint32_t bit_of(__m256i mask, std::size_t lane) {
-  return static_cast<std::uint32_t>(_mm256_movemask_epi8(mask)) >> (2 * lane) & 1U;
 }
 
 TRAINLINE_AVX2_INLINE __m256 either(__m256 value, __m256 mask) { return _mm256_or_ps(value, mask); }
@@ -163,6 +193,11 @@ struct Lanes {
   __m256i lit, low, high, too_large;
 };
 
+TRAINLINE_AVX2_INLINE void add_adu(__m256i adu, Lanes& lanes) {
+  lanes.low = _mm256_add_epi32(lanes.low, adu & _mm256_set1_epi32(0xFFFF));
+  lanes.high = _mm256_add_epi32(lanes.high, _mm256_srli_epi32(adu, 16));
+}
+
 TRAINLINE_AVX2_INLINE void add_up(const StagePass& pass, __m256 value, Lanes& lanes) {
   const __m256i is_lit =
       _mm256_castps_si256(_mm256_cmp_ps(value, _mm256_set1_ps(pass.lit_above), _CMP_GT_OQ));
@@ -170,8 +205,7 @@ TRAINLINE_AVX2_INLINE void add_up(const StagePass& pass, __m256 value, Lanes& la
   const __m256i adu =
       _mm256_cvttps_epi32(_mm256_min_ps(rounded, _mm256_set1_ps(kMostLitAdu))) & is_lit;
   lanes.lit = _mm256_sub_epi32(lanes.lit, is_lit);
-  lanes.low = _mm256_add_epi32(lanes.low, adu & _mm256_set1_epi32(0xFFFF));
-  lanes.high = _mm256_add_epi32(lanes.high, _mm256_srli_epi32(adu, 16));
+  add_adu(adu, lanes);
 }
 
 // The minimum with NaN is the second argument, so that gives kUnknownCount too.
@@ -209,7 +243,7 @@ struct PixelList {
   }
 };
 
-// These two do whole steps of one tile, and return how many pixels were in later stages.
+// This and do_sparse do whole steps of one tile, and return how many pixels were in later stages.
 template <GainStages kKind>
 TRAINLINE_AVX2_INLINE std::size_t do_crowded(const StagePass& pass, std::size_t first,
                                              std::size_t end, Lanes& lanes, PixelList& left_out) {
@@ -232,53 +266,38 @@ TRAINLINE_AVX2_INLINE std::size_t do_crowded(const StagePass& pass, std::size_t 
   return later;
 }
 
+struct Later {
+  std::uint32_t pixel;
+  std::uint32_t stage;
+};
+
+// Does the first stage of one step, lists its other pixels, and asks for their constants.
 template <GainStages kKind>
-TRAINLINE_AVX2_INLINE std::size_t do_sparse(const StagePass& pass, std::size_t first,
-                                            std::size_t end, Lanes& lanes, PixelList& left_out) {
+TRAINLINE_AVX2_INLINE void do_mixed_step(const StagePass& pass, std::size_t at, Lanes& lanes,
+                                         Later*& later, PixelList& left_out) {
   const StageInput& in = pass.in;
-  // Bits, since a branch on each step would be mispredicted for each pixel in a later stage.
-  std::array<std::uint16_t, kTilePixels / kStep> skipped{};
-  for (std::size_t at = first, step = 0; at < end; at += kStep, ++step) {
-    skipped[step] = bits_of(is_later_or_odd<kKind>(pass, at));
+  const Words words = read_words<kKind>(pass, at);
+  const __m256i others = words.is_later | words.is_odd;
+  take(pass, in_first_stage<0>(in, at, words.adc, others),
+       in_first_stage<1>(in, at, words.adc, others), lanes, pass.photons, pass.calibrated, at);
+  const unsigned odd = bits_of(words.is_odd), last = bits_of(words.is_last);
+  for (unsigned bits = odd; bits != 0; bits &= bits - 1) left_out.add(at + std::countr_zero(bits));
+  for (unsigned bits = bits_of(words.is_later) & ~odd; bits != 0; bits &= bits - 1) {
+    const unsigned lane = std::countr_zero(bits);
+    const auto [pixel, stage] =
+        *later++ = {static_cast<std::uint32_t>(at + lane), 1 + (last >> lane & 1U)};
+    prefetch(in.pedestal[stage], 4UL * pixel);
+    prefetch(in.gain[stage], 4UL * pixel);
   }
+}
 
-  struct Later {
-    std::uint32_t pixel;
-    std::uint32_t stage;
-  };
-  std::array<Later, kTilePixels> later;  // NOLINT(*-member-init): only what is filled is read.
-  std::size_t count = 0;
-  for (std::size_t word = 0; word < kTilePixels / 64; ++word) {
-    std::uint64_t bits = 0;
-    std::memcpy(&bits, &skipped[word * 64 / kStep], sizeof bits);
-    for (; bits != 0; bits &= bits - 1) {
-      const std::size_t at = word * 64 + std::countr_zero(bits);
-      const std::size_t lane = at % kStep;
-      const Words words = read_words<kKind>(pass, first + at - lane);
-      if (bit_of(words.is_odd, lane) != 0) {
-        left_out.add(first + at);
-        continue;
-      }
-      const auto [pixel, stage] = later[count++] = {static_cast<std::uint32_t>(first + at),
-                                                    1 + bit_of(words.is_last, lane)};
-      prefetch(in.pedestal[stage], 4UL * pixel);
-      prefetch(in.gain[stage], 4UL * pixel);
-    }
-  }
-
-  // Meanwhile their constants come from memory.
-  for (std::size_t at = first; at < end; at += kStep) {
-    prefetch(in.pedestal[0], 4 * (at + kPrefetchAhead));
-    prefetch(in.gain[0], 4 * (at + kPrefetchAhead));
-    prefetch_words<kKind>(in, at);
-    const __m256i words = load(in.analog, at);
-    const __m256i others = is_later_or_odd<kKind>(pass, at);
-    take(pass, in_first_stage<0>(in, at, words, others), in_first_stage<1>(in, at, words, others),
-         lanes, pass.photons, pass.calibrated, at);
-  }
-
+template <GainStages kKind>
+TRAINLINE_AVX2_INLINE void do_later(const StagePass& pass, std::span<const Later> later,
+                                    Lanes& lanes, PixelList& left_out) {
+  const StageInput& in = pass.in;
+  const std::size_t count = later.size();
   for (std::size_t done = 0; done < count; done += kStep) {
-    const std::span batch = std::span(later).subspan(done, std::min(kStep, count - done));
+    const std::span batch = later.subspan(done, std::min(kStep, count - done));
     std::array<float, kStep> values{};
     values.fill(kNoValue);
     for (std::size_t i = 0; i < batch.size(); ++i) {
@@ -299,23 +318,57 @@ TRAINLINE_AVX2_INLINE std::size_t do_sparse(const StagePass& pass, std::size_t f
       if (pass.calibrated != nullptr) pass.calibrated[batch[i].pixel] = values[i];
     }
   }
-  return count;
 }
 
-template <GainStages kKind>
-[[TRAINLINE_AVX2]] std::optional<StagePass::Result> run_pass(StagePass& given, std::size_t first,
-                                                             std::size_t count,
-                                                             std::span<std::uint32_t> room) {
+// Nothing if a pixel of the first stage is too bright for `Plain`.
+template <GainStages kKind, class Plain>
+TRAINLINE_AVX2_INLINE std::optional<std::size_t> do_sparse(const StagePass& pass, std::size_t first,
+                                                           std::size_t end, Fetcher& fetcher,
+                                                           Lanes& lanes, PixelList& left_out) {
+  std::array<Later, StagePass::kTilePixels>
+      later;  // NOLINT(*-member-init): only what is filled is read.
+  Later* next = later.data();
+  Plain plain(pass);
+  std::size_t at = first;
+  while (at < end) {
+    for (; at + kPlainPixels <= end; at += kPlainPixels) {
+      fetcher.advance<kKind>(pass, at);
+      if (!are_plain<kKind>(pass, at)) [[unlikely]]
+        break;
+      plain.take(at);
+    }
+    for (const std::size_t stop = std::min(end, at + kPlainPixels); at < stop; at += kStep) {
+      do_mixed_step<kKind>(pass, at, lanes, next, left_out);
+    }
+  }
+  const PlainSums sums = plain.sums();
+  if (!sums.are_exact(pass)) return std::nullopt;
+  lanes.lit = _mm256_add_epi32(lanes.lit, sums.lit);
+  add_adu(sums.adu, lanes);
+  do_later<kKind>(pass, {later.data(), next}, lanes, left_out);
+  return next - later.data();
+}
+
+template <GainStages kKind, class Plain>
+TRAINLINE_AVX2_INLINE std::optional<StagePass::Result> run_pass(StagePass& given, std::size_t first,
+                                                                std::size_t count,
+                                                                std::span<std::uint32_t> room) {
   const StagePass pass = given;  // No store aliases the copy.
   Lanes lanes{};
   PixelList left_out{room};
+  Fetcher fetcher(pass, first, count);
   const std::size_t whole = first + count - count % kStep;
-  for (std::size_t at = first; at < whole; at += kTilePixels) {
-    const std::size_t end = std::min(whole, at + kTilePixels);
-    const std::size_t later = given.is_crowded ? do_crowded<kKind>(pass, at, end, lanes, left_out)
-                                               : do_sparse<kKind>(pass, at, end, lanes, left_out);
+  for (std::size_t at = first; at < whole; at += StagePass::kTilePixels) {
+    const std::size_t end = std::min(whole, at + StagePass::kTilePixels);
+    const auto before = std::pair(lanes, left_out);
+    std::optional<std::size_t> later;
+    if (!given.is_crowded) later = do_sparse<kKind, Plain>(pass, at, end, fetcher, lanes, left_out);
+    if (!later) {
+      std::tie(lanes, left_out) = before;
+      later = do_crowded<kKind>(pass, at, end, lanes, left_out);
+    }
     // A change costs the prefetches of a tile, so it takes a clear difference.
-    given.is_crowded = later * kTilePixels > (given.is_crowded ? kCrowd / 2 : kCrowd) * (end - at);
+    given.is_crowded = *later * kPixelsPerLater * (given.is_crowded ? 2 : 1) > end - at;
   }
   for (std::size_t at = whole; at < first + count; ++at) left_out.add(at);
   if (left_out.size > room.size()) return std::nullopt;
@@ -325,14 +378,31 @@ template <GainStages kKind>
                            left_out.size};
 }
 
+template <GainStages kKind>
+[[TRAINLINE_AVX2, gnu::flatten]] auto run_with_avx2(StagePass& pass, std::size_t first,
+                                                    std::size_t count,
+                                                    std::span<std::uint32_t> room) {
+  return run_pass<kKind, PlainAvx2>(pass, first, count, room);
+}
+
+template <GainStages kKind>
+[[TRAINLINE_AVX512, gnu::flatten]] auto run_with_avx512(StagePass& pass, std::size_t first,
+                                                        std::size_t count,
+                                                        std::span<std::uint32_t> room) {
+  return run_pass<kKind, PlainAvx512>(pass, first, count, room);
+}
+
 }  // namespace
 
 std::optional<StagePass::Result> StagePass::run(std::size_t first, std::size_t count,
                                                 std::span<std::uint32_t> left_out) {
-  using Kind = GainStages;
-  if (kind == Kind::jungfrau) return run_pass<Kind::jungfrau>(*this, first, count, left_out);
-  return kind == Kind::agipd ? run_pass<Kind::agipd>(*this, first, count, left_out)
-                             : run_pass<Kind::none>(*this, first, count, left_out);
+  const auto run_as = [&]<GainStages kKind>() {
+    return path == SimdPath::avx512 ? run_with_avx512<kKind>(*this, first, count, left_out)
+                                    : run_with_avx2<kKind>(*this, first, count, left_out);
+  };
+  if (kind == GainStages::jungfrau) return run_as.operator()<GainStages::jungfrau>();
+  return kind == GainStages::agipd ? run_as.operator()<GainStages::agipd>()
+                                   : run_as.operator()<GainStages::none>();
 }
 
 }  // namespace trainline

@@ -8,8 +8,8 @@
 
 #include "processing/calibration/corrector.h"
 
-// The short way through correct_by_stage (stage_correction.h), in one pass of AVX2. It leaves to
-// the caller the few pixels whose photons may be unknown.
+// The short way through correct_by_stage (stage_correction.h), in one pass of AVX2 or AVX-512. It
+// leaves to the caller the few pixels whose photons may be unknown.
 namespace trainline {
 
 // A frame and the constants of its cell.
@@ -25,6 +25,8 @@ struct StageInput {
 inline constexpr float kMostLitAdu = 2e9F;
 
 struct StagePass {
+  static constexpr std::size_t kTilePixels = 4096;
+
   StageInput in;
   GainStages kind = GainStages::none;
   std::uint16_t limit = 0;  // A pixel whose ADC value is this or more is left out.
@@ -32,6 +34,10 @@ struct StagePass {
   float adu_per_photon = 0;
   std::uint16_t* photons = nullptr;  // Of the whole frame. Either may be null.
   float* calibrated = nullptr;
+  SimdPath path = SimdPath::avx2;
+  // So many frames with the same constants take each tile in turn, and share the fetching of those.
+  unsigned turns = 1;
+  unsigned turn = 0;
   bool is_crowded = false;  // Of the last pixels that were done, many were in later stages.
 
   struct Result {
