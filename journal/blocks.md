@@ -1,0 +1,77 @@
+# Blocks of trains
+
+**State: designed, and tried only in a small model. The hall does not use blocks yet.**
+
+## The problem
+
+A fragment of 4 kB costs 116 to 158 microseconds of bookkeeping, where its bytes need 4. So 18 modules stop at 3 kHz on 8 cores. The same images pass at 10 kHz on two cores as 40 trains of 250 frames a second. The protocol is fast enough if consecutive trains travel together, as a *block*.
+
+A review proposed fixed blocks: N trains, counted from the run's first. Everybody then agrees on a block without a word. But if the triggers pause within a block, its trains wait in the front-ends, unsaved, for as long as the pause lasts. We require that what has come is saved within half a second, also when the IDs stand still.
+
+So a block must sometimes end early, and that is a decision. A front-end cannot tell a pause of the triggers from lost packets or a stall of its own. Two front-ends can therefore end a block at different trains, and no rule on their inputs prevents it. The design has to make disagreement harmless.
+
+## The options
+
+| Way | A block that does not fill in 40 ms | If two blocks overlap |
+|---|---|---|
+| Wait | Waits | They cannot |
+| Singles | Its trains travel one by one, as today | The later verdict is refused |
+| Refuse | Ends there, and the next begins with the next train | The later verdict is refused, and its other trains are built again |
+| **Trim** | The same | The later verdict counts for the trains that have none yet |
+
+`alternatives/block_cuts.py` models the cuts, the catalog and the buffers, with no links, pixels or builders. Storing takes 50 to 100 ms. In its fault, two front-ends choose builders for 1 s, during a stall of 3 s of the control nodes. The buffers last 2 s. Each figure is the worst or the sum of 50 seeds of 8 s.
+
+| Triggers | Slowest (s): wait; the others | Attempts a second: singles; trim | Stored but lost: refuse; trim |
+|---|---|---|---|
+| 2 kHz, as configured | 0.13; 0.13 | 31; 31 | 0; 0 |
+| 2 kHz with pauses of 1.5 s | **2.40**; 0.14 | 40; 11 | 0; 0 |
+| 200 Hz, with 2 kHz configured | 0.41; 0.14 | 200; 25 | **785**; 0 |
+| 5 kHz, with 40 kHz configured | 0.30; 0.14 | **5,000**; 29 | **20,274**; 0 |
+| Single triggers | **7.84**; 0.14 | 2; 2 | 0; 0 |
+
+- **Waiting** breaks the requirement.
+- **Singles** fall off a cliff. A hall for 40 kHz would fail at 5 kHz, which is more than today's protocol carries. They would also keep all the batching that blocks are to replace.
+- **Refusing** loses trains that are safe on disk. While the control nodes stall, front-ends let go of trains that a builder has stored. If that attempt is then refused for a few trains that another has, nobody can build the rest again.
+- **Trimming** lost none, and decided no train twice. A planted catalog that looked only at a block's first ID decided 1,719 and 52,917 trains twice in the two slow cases. It passed the other three, so **the simulator must have triggers that are slower than configured**. Pauses alone do not show the bug, since both front-ends cut at the pause.
+
+I had expected cuts at powers of two to help, since two such blocks are either nested or apart. They do not: when the small one wins, the large one still has trains that only it has stored.
+
+## The design
+
+A block is a *stretch*: a first ID and a count. It is the unit of offer, claim, piece, parity, write and verdict.
+
+1. **A run is divided into cells** of N trains, where N is the smallest power of two that gives at most 40 cells a second. No block crosses a cell's edge. At the configured rate a block is a cell, so front-ends agree, and all is as with fixed blocks. A range is a whole number of cells.
+2. **The front-end that chooses the builder also cuts.** It ends a block at the cell's edge, at the run's end, where a tuning begins, or when its oldest train has waited 40 ms. The timer starts at that train's arrival, so it needs no later trigger.
+3. **The claim tells the others the stretch.** They keep encoded trains in order, uncut, and make their piece when a claim names it. A piece is its frames' chunks and an index, so that needs no encoding. They cut by themselves only where today they choose by themselves, when no claim comes.
+4. **A module answers for each train of the stretch**: it has it, or it has a *gap* with a reason. It says `Later` while a train may still come, by today's rules. So a lost packet costs one module of one train.
+5. **The first verdict counts for each ID.** The catalog gives a verdict one more gap, for all modules, over the IDs that are decided already or lie past the run's end. It refuses a verdict only if no ID is left. Every node applies the same log, so all trim alike.
+6. **Pieces are never cut after they are stored.** A trimmed piece keeps its dead frames, under its checksum and parity, as frames that are out of step are kept today. No index of a file names them.
+7. **Only the catalog and storage see blocks.** One function expands a verdict into a row for each of its live IDs, with the positions of its frames. Clients and file layouts take only rows.
+
+The same trimming lets a run stop at any ID, also within a block that is already stored. Every stored attempt decides all its open IDs, so disagreement cannot repeat for ever.
+
+## What that changes
+
+| Where | Today | With blocks |
+|---|---|---|
+| `Run::verdicts` | By train | By first live ID. Two verdicts can have the same first ID in their pieces' keys, so a verdict keeps both |
+| `Run::has_verdict`, `undecided`, `close_what_is_decided` | A look-up, and a count of entries | A set of decided stretches |
+| `fate_of` in `storage/retention.cpp` | Finds a piece's verdict by its train | By train and attempt. A piece is superseded only if every ID of it is complete in other attempts |
+| `tabulate` in `files/layout/exdf.cpp` | One record for each train, in order | A row names its record and positions. Rows of two records can interleave |
+| `PieceInfo` | | The count and the gaps, so that adoption and `salvage` need nothing else |
+| Orphans and adoption | By train | By undecided stretch. An adopted attempt is trimmed like any other |
+| Turns of the builders | By train number | By cell, plus the block's offset in it, or slow triggers would all go to one builder |
+| Proof of step | For each train | The offer has each train's counter and stamp |
+
+## Not settled
+
+- With single triggers in a hall for 40 kHz, a range of 256 cells can have 262,144 verdicts, which stay in the catalog until it is sealed. Ranges must also end by time, or by their number of verdicts.
+- A front-end counts its buffer and its claims by fragment. With two overlapping claims, a train belongs to both, and is free only when its own ID is decided.
+- A source's program is its own front-end and builder, so its cuts have no rival. It is the cheapest first user of blocks, and would try the catalog, storage and the readers before any front-end changes.
+
+## Order of work
+
+1. Rows for all readers, with blocks of one train.
+2. Stretches, gaps and trimming in the catalog, storage and adoption. The simulator checks every ID's row and pixels.
+3. Sources' trains in blocks.
+4. Front-ends and builders, with N from 1 to 8 in the simulator, slow triggers, and four planted bugs: a dropped gap, a slip inside a block, an adoption without gaps, and a verdict that is not trimmed.
