@@ -74,6 +74,15 @@ std::uint64_t PacketLog::oldest() const {
   return limit - std::min<std::uint64_t>(limit, capacity_);
 }
 
+// The lead doubles each time, up to half of the log.
+std::uint64_t PacketLog::resume_at(unsigned overtaken) const {
+  constexpr unsigned kDoublings = 6;
+  if (overtaken <= 1) return oldest();
+  const std::uint64_t blocks = capacity_ / kBlockBytes - kSpareBlocks;
+  const std::uint64_t lead = blocks >> (1 + kDoublings - std::min(overtaken, kDoublings));
+  return std::min(oldest() + lead * kBlockBytes, header().end.load());
+}
+
 std::byte* PacketLog::at(std::uint64_t position) const {
   return memory_.data() + kHeaderBytes + position % capacity_;
 }

@@ -60,6 +60,9 @@ class PacketLog {
   [[nodiscard]] bool holds(std::uint64_t position) const;
   // The first record that will not be overwritten at once.
   [[nodiscard]] std::uint64_t oldest() const;
+  // Where a reader goes on that has been overtaken so many times since it last read all. It must
+  // hold on to a cut train for a while, so at the oldest record it may be overtaken for ever.
+  [[nodiscard]] std::uint64_t resume_at(unsigned overtaken) const;
 
  private:
   [[nodiscard]] std::byte* at(std::uint64_t position) const;

@@ -185,12 +185,15 @@ class UdpSource final : public Source {
       const std::optional<PacketLog::Entry> entry = log_->read(position_);
       if (!log_->holds(oldest_in_use())) {
         forget_packets();
-        position_ = log_->oldest();
+        position_ = log_->resume_at(++overtaken_);
+        warn("it has fallen behind its detector by more than buffer_s, and skips packets");
       } else if (entry) {
         sort(*entry);
         position_ = entry->next;
       } else {
         sorter_.advance(began);
+        read_through_ = began;
+        overtaken_ = 0;
         return false;
       }
     }
@@ -204,6 +207,7 @@ class UdpSource final : public Source {
       sorter_.note_drops(port, record.arrived);
     }
     sorter_.advance(record.arrived);
+    read_through_ = record.arrived;
     if (std::string objection = guard_.objection_to(record.origin); !objection.empty()) {
       stranger_ = std::move(objection);
       return;
@@ -258,10 +262,10 @@ class UdpSource final : public Source {
 
   [[nodiscard]] ReadoutFault why_nothing_comes() const {
     if (!log_ || is_intake_stalled()) return {Reason::not_read_out};
-    if (std::optional<ReadoutFault> fault = sorter_.unusable(now())) return *fault;
+    if (std::optional<ReadoutFault> fault = sorter_.unusable(read_through_)) return *fault;
     ReadoutFault fault{
         Reason::nothing_came, {}, jungfrau::packets_per_frame(detector_.shape) * frames_};
-    if (now() - heard_ > 2 * detector_.beat.period + kSilentAfter) {
+    if (read_through_ - heard_ > 2 * detector_.beat.period + kSilentAfter) {
       fault.cause = fmt::format(
           "sends no packets to UDP port {} of {} (check that it runs, its cable, and "
           "detector.udp_host and udp_port)",
@@ -310,8 +314,10 @@ class UdpSource final : public Source {
   std::deque<std::pair<Instant, std::uint64_t>> starts_;  // Of the records that the sorter uses.
   std::array<std::optional<std::uint32_t>, 2> drops_;     // By port.
   PacketSorter sorter_;
+  unsigned overtaken_ = 0;  // Since it last read all.
   Instant heard_ = now();
-  std::string stranger_;  // The last whose packets were ignored, until that is published.
+  Instant read_through_ = heard_;  // Silence counts only this far.
+  std::string stranger_;           // The last whose packets were ignored, until that is published.
   std::string stranger_warning_;
   unsigned frames_ = detector_.shape.frames;  // Of the last whole train.
 
