@@ -89,7 +89,7 @@ def measure_hall(work: Workload) -> Figures:
         if not work.checks(figures):
             return figures
 
-        on_disk = _bytes_on_disk(hall, run)
+        on_disk = bytes_on_disk(hall, run)
         # A fetch to tmpfs needs their memory.
         idle = hall.spec.nodes("frontend", "builder")
         faults.kill(hall, *(node for node in idle if node != victim))
@@ -119,7 +119,7 @@ def warm_up(hall: Hall, trains: int) -> dict[str, float]:
     run = hall.record("--processing", "offset", "--trains", trains)
     complete = run.wait(trains / hall.spec.rate_hz + 300)["complete"]
     hall.cli("run", "delete", run.run, "--yes").ok()
-    wait_for("the warm-up run to be deleted", lambda: not _bytes_on_disk(hall, run), 120)
+    wait_for("the warm-up run to be deleted", lambda: not bytes_on_disk(hall, run), 120)
     return {"warm_up_incomplete_trains": trains - complete}
 
 
@@ -145,7 +145,7 @@ def _attempts(hall: Hall) -> int:
     return int(sum(status[node]["accepted_trains"] for node in builders))
 
 
-def _bytes_on_disk(hall: Hall, run: Recording) -> int:
+def bytes_on_disk(hall: Hall, run: Recording) -> int:
     """Allocated blocks, with parity. It is read at sealing, before spare pieces are deleted."""
     total = 0
     for node in hall.spec.nodes("storage"):

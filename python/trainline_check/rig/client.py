@@ -13,8 +13,12 @@ from . import injected
 _CHECKOUT = Path(__file__).resolve().parents[3]
 
 
+def built_program() -> Path:
+    return _CHECKOUT / "build" / "bin" / "trainline"
+
+
 def default_program() -> Path:
-    return Path(os.environ.get("TRAINLINE", _CHECKOUT / "build" / "bin" / "trainline")).resolve()
+    return Path(os.environ.get("TRAINLINE", built_program())).resolve()
 
 
 class CommandError(Exception):

@@ -25,9 +25,20 @@ class Process:
         """Its resident memory without mapped files, which it may share, or 0 if it has ended."""
         return self._memory("RssAnon:")
 
-    def _memory(self, label: str) -> int:
+    def shared_bytes(self) -> int:
+        """Its part of the shared memory that it has mapped. This is slow to read."""
+        return self._memory("Pss_Shmem:", "smaps_rollup")
+
+    def runs(self, command: str) -> bool:
+        """Whether that is its first argument."""
         with suppress(OSError):
-            for line in Path(f"/proc/{self.pid}/status").read_text().splitlines():
+            words = Path(f"/proc/{self.pid}/cmdline").read_bytes().split(b"\0")
+            return words[1:2] == [os.fsencode(command)]
+        return False
+
+    def _memory(self, label: str, file: str = "status") -> int:
+        with suppress(OSError):
+            for line in Path(f"/proc/{self.pid}/{file}").read_text().splitlines():
                 if line.startswith(label):
                     return int(line.split()[1]) * 1024
         return 0

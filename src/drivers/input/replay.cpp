@@ -19,13 +19,17 @@ Readout ReplayFrames::read(TrainId train, bool /*shutter_closed*/, unsigned firs
                            std::span<std::byte> frames) {
   const unsigned count = frames_to_read(shape_, first_frame, frames);
   const std::size_t size = shape_.frame_bytes();
-  const std::size_t images = played_.size();
-  const std::size_t block = raw(train) % std::max<std::size_t>(1, images / shape_.frames);
   for (unsigned i = 0; i < count; ++i) {
-    const std::size_t image = played_[(block * shape_.frames + first_frame + i) % images];
-    std::memcpy(frames.data() + i * size, images_.data() + image * size, size);
+    std::memcpy(frames.data() + i * size, held(train, first_frame + i).data(), size);
   }
   return {train, count};
+}
+
+std::span<const std::byte> ReplayFrames::held(TrainId train, unsigned frame) const {
+  const std::size_t images = played_.size();
+  const std::size_t block = raw(train) % std::max<std::size_t>(1, images / shape_.frames);
+  const std::size_t image = played_[(block * shape_.frames + frame) % images];
+  return images_.span().subspan(image * shape_.frame_bytes(), shape_.frame_bytes());
 }
 
 }  // namespace trainline

@@ -15,6 +15,7 @@ class ReplayFrames final : public FrameMaker {
 
   Readout read(TrainId train, bool shutter_closed, unsigned first_frame,
                std::span<std::byte> frames) override;
+  [[nodiscard]] std::span<const std::byte> held(TrainId train, unsigned frame) const override;
 
  private:
   Shape shape_;

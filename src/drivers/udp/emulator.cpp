@@ -66,7 +66,7 @@ class Emulator {
     pixels_.resize(kPixelBytes * packets_per_frame_ * detector_.shape.frames);
   }
 
-  Emulated run(const std::stop_token& stop) {
+  Emulated run(Lockstep& lockstep, std::size_t member, const std::stop_token& stop) {
     const double period_s = to_seconds(detector_.beat.period) * (1 + emulation_.drift_ppm / 1e6);
     TrainId train = emulation_.first_train;
     double paused_s = 0;
@@ -80,8 +80,11 @@ class Emulator {
       while (now() < trigger && !stop.stop_requested()) {
         std::this_thread::sleep_for(std::min(trigger - now(), kLongestSleep));
       }
+      lockstep.begin(member, count, stop);
       if (stop.stop_requested()) break;
-      if (now() - trigger > detector_.beat.period / 2) ++done_.late_trains;
+      const Duration late = now() - trigger;
+      done_.most_late = std::max(done_.most_late, late);
+      if (late > detector_.beat.period / 2) ++done_.late_trains;
       send(burst);
       ++done_.trains;
     }
@@ -109,13 +112,7 @@ class Emulator {
     const unsigned frames = chosen.empty() ? shape.frames : chosen.size();
     for (unsigned at = 0; at < frames; ++at) {
       const unsigned position = chosen.empty() ? at : chosen[at];
-      std::byte* frame = pixels_.data() + kPixelBytes * packets_per_frame_ * at;
-      maker_->read(train, emulation_.dark, position, {frame, shape.frame_bytes()});
-      if (!emulation_.replay && emulation_.mode != GainMode{}) {
-        dark_.resize(shape.frame_bytes());
-        maker_->read(train, true, position, dark_);
-        apply_mode(emulation_.mode, dark_, {frame, shape.frame_bytes()});
-      }
+      const std::byte* frame = make_frame(train, position, at);
       for (unsigned index = 0; index < packets_per_frame_; ++index) {
         const unsigned port = index / packets_per_port;
         add(burst, {{.frame = count * frames + at + 1,
@@ -138,6 +135,20 @@ class Emulator {
     }
     burst.insert(burst.end(), overdue.begin(), overdue.end());
     return burst;
+  }
+
+  // Padded to whole packets. It is the burst's frame number `at`.
+  const std::byte* make_frame(TrainId train, unsigned position, unsigned at) {
+    const std::size_t padded = kPixelBytes * packets_per_frame_;
+    if (const auto held = maker_->held(train, position); held.size() == padded) return held.data();
+    const std::span frame = std::span(pixels_).subspan(padded * at, detector_.shape.frame_bytes());
+    maker_->read(train, emulation_.dark, position, frame);
+    if (!emulation_.replay && emulation_.mode != GainMode{}) {
+      dark_.resize(frame.size());
+      maker_->read(train, true, position, dark_);
+      apply_mode(emulation_.mode, dark_, frame);
+    }
+    return frame.data();
   }
 
   void add(std::vector<Packet>& burst, Packet packet) {
@@ -225,8 +236,8 @@ class Emulator {
 }  // namespace
 
 Emulated emulate_module(const Config& config, unsigned module, const Emulation& emulation,
-                        const std::stop_token& stop) {
-  return Emulator(config, module, emulation).run(stop);
+                        Lockstep& lockstep, std::size_t member, const std::stop_token& stop) {
+  return Emulator(config, module, emulation).run(lockstep, member, stop);
 }
 
 }  // namespace trainline

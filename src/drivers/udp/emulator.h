@@ -8,6 +8,7 @@
 
 #include "base/gain_mode.h"
 #include "config/config.h"
+#include "udp/lockstep.h"
 
 namespace trainline {
 
@@ -45,10 +46,12 @@ struct Emulated {
   std::uint64_t packets = 0;
   std::uint64_t withheld = 0;     // Lost or shortened on purpose.
   std::uint64_t late_trains = 0;  // Begun over half a period late, for lack of CPU.
+  Duration most_late{};
 };
 
 // Sends one module's trains as bursts of datagrams, whether or not anybody receives them.
+// The module is that `member` of `lockstep`.
 Emulated emulate_module(const Config& config, unsigned module, const Emulation& emulation,
-                        const std::stop_token& stop);
+                        Lockstep& lockstep, std::size_t member, const std::stop_token& stop);
 
 }  // namespace trainline

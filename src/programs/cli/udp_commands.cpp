@@ -13,6 +13,8 @@
 namespace trainline::cli {
 namespace {
 
+constexpr Duration kMostLead = 2ms;  // Of one module over another, in whole trains.
+
 struct EmulateOptions {
   Emulation emulation;
   std::vector<unsigned> modules;
@@ -68,12 +70,13 @@ Exit emulate(const Invocation& invocation, EmulateOptions options) {
   for (const int number : {SIGINT, SIGTERM}) ::sigaddset(&signals, number);
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   const std::stop_source stop;
+  Lockstep lockstep(options.modules.size(), kMostLead / detector.beat.period);
   std::vector<std::future<Emulated>> modules;
   modules.reserve(options.modules.size());
   for (const unsigned module : options.modules) {
-    modules.push_back(std::async(std::launch::async, [&, module] {
+    modules.push_back(std::async(std::launch::async, [&, module, member = modules.size()] {
       try {
-        return emulate_module(config, module, emulation, stop.get_token());
+        return emulate_module(config, module, emulation, lockstep, member, stop.get_token());
       } catch (...) {
         stop.request_stop();
         throw;
@@ -88,12 +91,13 @@ Exit emulate(const Invocation& invocation, EmulateOptions options) {
     }
     const Emulated one = module.get();
     all = {std::max(all.trains, one.trains), all.packets + one.packets, all.withheld + one.withheld,
-           std::max(all.late_trains, one.late_trains)};
+           std::max(all.late_trains, one.late_trains), std::max(all.most_late, one.most_late)};
   }
   const nlohmann::json figures{{"trains", all.trains},
                                {"packets", all.packets},
                                {"withheld_packets", all.withheld},
-                               {"late_trains", all.late_trains}};
+                               {"late_trains", all.late_trains},
+                               {"most_late_s", to_seconds(all.most_late)}};
   fmt::print("{}\n",
              invocation.json
                  ? figures.dump()

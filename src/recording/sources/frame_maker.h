@@ -25,6 +25,12 @@ class FrameMaker {
   virtual Readout read(TrainId train, bool shutter_closed, unsigned first_frame,
                        std::span<std::byte> frames) = 0;
 
+  // The frame that `read` would give, if it lies in memory for as long as this does. Or else none.
+  [[nodiscard]] virtual std::span<const std::byte> held(TrainId /*train*/,
+                                                        unsigned /*frame*/) const {
+    return {};
+  }
+
   // The CPU time that `read` has taken, which real hardware would not. Any thread may ask.
   [[nodiscard]] virtual double cpu_seconds() const { return 0; }
 };

@@ -1,0 +1,1 @@
+"""The benchmark of JUNGFRAU modules that send UDP packets: `bench/udp`."""
