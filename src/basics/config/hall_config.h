@@ -31,6 +31,10 @@ struct HallConfig {
   // Absolute and sorted once loaded. If there are any, storage nodes keep their runs in DISK/NODE.
   std::vector<std::filesystem::path> disks;
   std::vector<std::uint32_t> users;  // By ID. Those who share a hall on one machine with its owner.
+  // Nodes of one machine pass frames through shared memory, which takes less CPU than TCP. It is
+  // off until the whole fault suite and a full hall have run with it. Turn it on for a server that
+  // runs several roles and is short of CPU. See journal/shared-memory.md.
+  bool shared_memory = false;
 };
 
 }  // namespace trainline
