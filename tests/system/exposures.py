@@ -10,10 +10,10 @@ NOISE_ADU = 9.5
 
 class Exposures:
     def __init__(
-        self, rig, modules, frames, rows, cols, common_mode=3, gain_spread=0, ceiling=65535, toml=""
+        self, rig, modules, frames, rows, cols, common_mode=3, gain_spread=0, ceiling=65535
     ):
         self.random = np.random.default_rng(5)
-        self._rig, self._toml = rig, toml
+        self._rig, self._toml = rig, f"[processing]\nceiling_adu = {ceiling}"
         self._shape = (modules, frames, rows, cols)
         self._common_mode, self._ceiling = common_mode, ceiling
         pixels = (modules, 1, rows, cols)

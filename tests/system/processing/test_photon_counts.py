@@ -66,8 +66,7 @@ def test_counts_under_a_large_common_mode_are_right_or_called_doubtful(rig, tmp_
 
 @pytest.mark.parametrize("ceiling", [16383, 65535, 12000])
 def test_pixels_at_the_ceiling_are_counted_in_every_mode_and_masked(rig, tmp_path, ceiling):
-    toml = "[processing]\nceiling_adu = 12000" if ceiling == 12000 else ""
-    exposures = Exposures(rig, 2, 3, 70, 66, ceiling=ceiling, toml=toml)
+    exposures = Exposures(rig, 2, 3, 70, 66, ceiling=ceiling)
     photons = exposures.random.poisson(0.1, (2, 3, 70, 66))
     photons[1, 2, 10:12, 20:25] = 2000
     hall = exposures.calibrate_and_play(photons)
