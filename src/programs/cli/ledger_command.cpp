@@ -10,6 +10,7 @@
 
 #include "catalog/damage.h"
 #include "catalog/trigger_time.h"
+#include "catalog/unverified.h"
 #include "cli/client_command.h"
 #include "cli/run_text.h"
 #include "cli/terminal.h"
@@ -69,8 +70,9 @@ class RowPrinter {
         fmt::to_string(fmt::join(missing_modules(settings, verdict).members(), ",")),
         reason_json(verdict), verdict.saved() ? verdict.frames : 0, triggered / kSecond,
         triggered % kSecond, decided / kSecond, decided % kSecond, stored_bytes(verdict),
-        lost_packets_json(verdict) + trigger_json(verdict) + destroyed_json(destroyed_of(verdict)) +
-            nodes_json("more_on", verdict.more_on) +
+        lost_packets_json(verdict) + trigger_json(verdict) +
+            (is_unverified(settings, verdict) ? R"(,"unverified":true)" : "") +
+            destroyed_json(destroyed_of(verdict)) + nodes_json("more_on", verdict.more_on) +
             nodes_json("maybe_more_on", verdict.maybe_more_on) + sources_json(verdict.train));
   }
 
@@ -137,6 +139,7 @@ class RowPrinter {
     for (const auto& [module, count] : verdict.lost_packets) {
       note += fmt::format("; module {} lost {} packet{}", module, count, count == 1 ? "" : "s");
     }
+    if (is_unverified(settings, verdict)) note += note.empty() ? "  unverified" : "; unverified";
     if (!verdict.more_on.empty()) note += "; more of it is on " + storage_names(verdict.more_on);
     if (!verdict.maybe_more_on.empty()) {
       note += "; more may be on " + storage_names(verdict.maybe_more_on);

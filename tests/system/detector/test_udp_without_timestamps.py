@@ -2,6 +2,10 @@
 
 import time
 
+import h5py
+import pytest
+from extra_data import RunDirectory
+from extra_data.validation import RunValidator
 from tagged_detector import FIRST, TaggedDetector, whole
 
 from trainline_check.rig.waiting import wait_for
@@ -110,3 +114,28 @@ def test_a_train_that_was_held_up_has_the_time_of_its_trigger(rig):
     for row in detector.ledger(run):
         late = row["triggered_at"] - began - (row["train_id"] - FIRST) / 10
         assert abs(late) < 0.5
+
+
+@pytest.mark.parametrize(
+    ("keys", "has_stamps", "unverified"),
+    [(TRUSTED, False, True), (TRUSTED, True, False), ({}, False, False)],
+)
+def test_trains_that_no_header_ties_to_a_trigger_are_unverified(rig, keys, has_stamps, unverified):
+    detector = TaggedDetector(rig, 2, keys=keys, has_stamps=has_stamps)
+    hall, run = detector.hall, detector.start_run()
+    stored_after(detector, run, len(detector.sent_at) + 10)
+
+    assert run["unverified"] == unverified
+    rows = [row for row in detector.ledger(run) if row["outcome"] == "complete"]
+    assert rows and all(row.get("unverified", False) == unverified for row in rows)
+    folder = hall.folder / f"fetched-{run['run']}"
+    RunValidator(str(folder)).validate()
+    sealed = [it for home in hall.folders.values() for it in home.glob("runs/*/*.h5")]
+    assert sealed
+    for path in [*sealed, *folder.glob("*.h5")]:
+        with h5py.File(path) as file:
+            assert file.attrs.get("unverified", 0) == unverified
+    assert (RunDirectory(folder, inc_suspect_trains=False).train_ids == []) == unverified
+    if unverified:
+        ledger = RunDirectory(folder)["HLS_DAQ/LEDGER/0:output", "ledger.unverified"].series()
+        assert all(ledger[row["train_id"]] for row in rows)

@@ -221,7 +221,8 @@ def test_a_spot_in_a_stage_without_constants_has_unknown_photons(rig):
     stages.replay(rig, agipd.hall, frames)
     run = science.record(agipd.hall, 1, "--keep", "spots", "--also-keep", 100)["run"]
     agipd.cli("fetch", run, rig.folder / "out").ok()
-    spots = science.RunDirectory(rig.folder / "out")["HLS_DET_AGIPD1M-1/KEEP/0CH0:output"]
+    data = science.RunDirectory(rig.folder / "out")
+    spots = data.auxiliary["KEEP/HLS_DET_AGIPD1M-1/DET/0CH0:xtdf"]
     np.testing.assert_array_equal(spots["spots.photons"].ndarray(), [np.nan, 4 * 65534, 160] * 2)
 
 

@@ -44,7 +44,7 @@ def calibrated(hall, trains=16):
 
 
 def noted(data, module, key):
-    return data[f"HLS_DET_AGIPD1M-1/KEEP/{module}CH0:output", key].ndarray()
+    return data.auxiliary[f"KEEP/HLS_DET_AGIPD1M-1/DET/{module}CH0:xtdf", key].ndarray()
 
 
 def settings_at(run, train):

@@ -284,6 +284,7 @@ def test_the_jungfrau_class_has_each_frame_in_its_place(rig, tmp_path):
     assert raw.detector_name == NAME and raw.cell_ids().tolist() == [0, 1, 2, 3]
     assert np.array_equal(raw["data.adc"].ndarray(), expected)
     assert np.array_equal(raw["data.gain"].ndarray(), detector.stages(expected))
+    assert data[f"{NAME}/DET/JNGFR01:daqOutput", "data.adc"].units is None
 
     file = stages.write(tmp_path / "constants.h5", **detector.constants())
     hall.cli("constants", "import", file).ok()

@@ -163,6 +163,7 @@ def test_arrays_that_do_not_fit_are_refused(rig):
     events.send(run.first_train, good | {"hits.time": [2**60 + 1, 1.0]}).wait()
     found = trainline.open_run(run.fetch(rig.folder / "out")).arrays(EVENTS, run.first_train)
     assert found["hits.time"].tolist() == [2**60 + 1, 1]
+    assert RunDirectory(rig.folder / "out")[EVENTS, "hits.time"].units is None
 
 
 @pytest.mark.parametrize(

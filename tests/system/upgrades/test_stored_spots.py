@@ -1,5 +1,6 @@
 """This release opens the spots and the further sources that 0.5.0 stored."""
 
+import re
 import shutil
 
 import numpy as np
@@ -10,6 +11,12 @@ from stored_halls import ARCHIVES, RUN
 from stored_spots import FED, TRAINS, spec
 
 BLANK, HIT, AUDIT, CROWDED = 1, 2, 3, 6
+
+
+def moved(path):
+    """Up to 0.6.0, the notes on frames lay under INSTRUMENT."""
+    path, count = re.subn(r"(\w+-1)/KEEP/(\d+CH0):output", r"KEEP/\1/DET/\2:xtdf", path)
+    return path.replace("INSTRUMENT", "REDUCTION") if count else path
 
 
 def test_a_run_with_spots_and_sources_is_fetched_as_its_release_fetched_it(rig):
@@ -25,5 +32,21 @@ def test_a_run_with_spots_and_sources_is_fetched_as_its_release_fetched_it(rig):
     # A release may add datasets, and writes its own version into the attributes.
     now = datasets(folder)
     for key, then in datasets(home / "fetched").items():
-        if isinstance(key, tuple):
-            np.testing.assert_equal(now[key], then, err_msg=str(key))
+        if not isinstance(key, tuple):
+            continue
+        if "dataSources" in key[1] and "AGIPD" in key[0]:
+            then = then[:1]  # The others were the groups of the notes.
+        np.testing.assert_equal(now[key[0], moved(key[1])], then, err_msg=str(key))
+
+
+def test_a_folder_of_an_earlier_release_gets_its_notes_moved_by_the_next_fetch(rig):
+    shutil.unpack_archive(ARCHIVES / "0.5.0-spots.tar.xz", home := rig.folder / "hall")
+    hall = rig.start(spec(), dark=False)
+    data = fetch(hall, {"run": RUN}, folder := home / "fetched")
+    hall.cli("verify", folder).ok()
+
+    assert not [source for source in data.all_sources if "KEEP" in source]
+    assert len(data.auxiliary.reduction_sources) == hall.spec.shape.modules
+    written = {path: path.stat().st_mtime_ns for path in folder.glob("*.h5")}
+    hall.cli("fetch", RUN, folder).ok()
+    assert written == {path: path.stat().st_mtime_ns for path in folder.glob("*.h5")}

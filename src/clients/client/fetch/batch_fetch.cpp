@@ -55,6 +55,7 @@ bool BatchFetch::advance() {
       const Run& run = context_.session.run(context_.run);
       batch_.label_edits = run.settings.labels.edits;
       batch_.given_up = given_up_in(run, batch_);
+      batch_.layout = layout_of(run.settings);
     }
   }
   if (!batch_.files && !fetch()) return false;

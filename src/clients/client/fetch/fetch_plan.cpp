@@ -2,7 +2,14 @@
 
 #include <algorithm>
 
+#include "catalog/unverified.h"
+
 namespace trainline {
+
+// Up to 0.6.0, notes on frames lay under INSTRUMENT, and no train was marked as unverified.
+std::uint32_t layout_of(const RunSettings& run) {
+  return run.has_frame_notes() || has_unverified_trains(run) ? 1 : 0;
+}
 
 std::uint64_t given_up_in(const Run& run, const Manifest::Batch& batch) {
   std::uint64_t fragments = 0;
@@ -67,8 +74,9 @@ std::optional<FetchPlan::Batch> FetchPlan::join(Batch::Kind kind, TrainId first,
         batch.files->size() == 1 && run_.unread != run_.first) {
       return false;
     }
-    return !batch.files || (batch.label_edits == run_.settings.labels.edits &&
-                            batch.given_up == given_up_in(run_, batch));
+    return !batch.files ||
+           (batch.label_edits == run_.settings.labels.edits &&
+            batch.given_up == given_up_in(run_, batch) && batch.layout >= layout_of(run_.settings));
   };
   bool is_there = false;
   if (const auto sequence = final_sequence(joined)) {

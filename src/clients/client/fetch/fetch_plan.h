@@ -7,6 +7,9 @@
 
 namespace trainline {
 
+// It rises when the files that earlier releases wrote for such a run would mislead their readers.
+std::uint32_t layout_of(const RunSettings& run);
+
 // How many fragments the batch lacks for now, as their trains have no verdict. Releases up to 0.4.0
 // also counted trains that were given up, so their batches are renewed once.
 std::uint64_t given_up_in(const Run& run, const Manifest::Batch& batch);

@@ -5,6 +5,7 @@
 #include "catalog/damage.h"
 #include "catalog/end_cause.h"
 #include "catalog/exports.h"
+#include "catalog/unverified.h"
 #include "client/runs/run_facts.h"
 #include "client/runs/whole_run.h"
 
@@ -41,6 +42,7 @@ Json run_json(const Run& run, std::span<const Run> tracks) {
       {"train_id_step", run.step()},
       {"identified_by", name_of(settings.identified_by)},
       {"checked_by", name_of(settings.checked_by)},
+      {"unverified", has_unverified_trains(settings)},
       {"first_trigger_at", unix_seconds(settings.beat.trigger_of(run.first))},
       {"processing", processing_name(settings.processing)},
       {"keep", keep_name(settings.keep)},

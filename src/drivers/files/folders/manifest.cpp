@@ -88,6 +88,7 @@ Manifest::Batch read_batch(const Json& line, ModuleSet modules) {
   batch.replaces = line.value("replaces", std::vector<std::uint32_t>{});
   batch.label_edits = line.value("label_edits", 0U);
   batch.given_up = line.value("given_up", std::uint64_t{0});
+  batch.layout = line.value("layout", 0U);
   batch.files.emplace();
   for (const Json& file : line.at("files")) {
     const fs::path name = file.at("name").get<std::string>();
@@ -320,6 +321,7 @@ void ManifestWriter::note(const Manifest::Batch& batch) {
     if (!batch.replaces.empty()) line["replaces"] = batch.replaces;
     if (batch.label_edits != 0) line["label_edits"] = batch.label_edits;
     if (batch.given_up != 0) line["given_up"] = batch.given_up;
+    if (batch.layout != 0) line["layout"] = batch.layout;
     Json& files = line["files"] = Json::array();
     for (const auto& [name, bytes, crc] : *batch.files) {
       files.push_back({{"name", name}, {"bytes", bytes}, {"crc32c", crc}});

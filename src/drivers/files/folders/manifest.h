@@ -65,6 +65,7 @@ struct Manifest {
     std::vector<std::uint32_t> replaces;  // Batches of its kind whose trains it has taken over.
     std::uint32_t label_edits = 0;        // Of the labels in its files.
     std::uint64_t given_up = 0;  // Fragments that it lacks, and that absent nodes may bring back.
+    std::uint32_t layout = 0;    // The revision of its run's layout that its files have.
 
     [[nodiscard]] Id id() const { return {kind, sequence}; }
   };

@@ -10,9 +10,9 @@
 #include "config/geometry_file.h"
 #include "config/load.h"
 #include "files/hdf5.h"
+#include "files/layout/crystfel_geometry.h"
 #include "files/layout/exdf.h"
 #include "files/layout/nxmx_master.h"
-#include "files/layout/peak_lists.h"
 #include "files/names.h"
 #include "files/whole_file.h"
 #include "processing/calibration/ceiling.h"
@@ -152,51 +152,6 @@ ValueMeaning meaning_of_values(const FetchedRun& run, const Frames& frames,
   return values;
 }
 
-std::string crystfel_direction(const Panel::Vector& step) {
-  return fmt::format("{:+.9f}x {:+.9f}y", step[0], step[1]) +
-         (step[2] == 0 ? "" : fmt::format(" {:+.9f}z", step[2]));
-}
-
-std::string crystfel_geometry(RunId id, const RunSettings& run, const ValueMeaning& values) {
-  const Geometry& geometry = run.geometry.value();
-  std::string out = fmt::format(
-      "; {} as it is stored in the master file of run {}\n\n"
-      "wavelength = {} A\nclen = {:.9g}\nres = {:.9g}\nadu_per_photon = {:.7g}\n\n"
-      "data = /entry/data/data\ndim0 = %\ndim1 = ss\ndim2 = fs\n"
-      "flag_equal = {}\nflag_lessthan = {}\nflag_morethan = {}\n"
-      "mask0_data = /entry/instrument/detector/pixel_mask\nmask0_goodbits = 0\n"
-      "mask0_badbits = {:#x}\n",
-      run.detector_name, raw(id), geometry.wavelength_angstrom, geometry.distance_mm / 1000,
-      1000 / geometry.pixel_mm, values.per_photon, values.fill, values.lowest, values.highest,
-      kNxmxMasked);
-  if (run.keep == Keep::spots) {
-    out += fmt::format("peak_list = /{}\npeak_list_type = cxi\n", kPeakListPath);
-  }
-  const std::vector<Panel> panels = panels_of(geometry, run.shape);
-  const bool has_chips = panels.size() > run.shape.modules;
-  std::map<std::string, std::vector<std::string>> groups;
-  for (const Panel& panel : panels) {
-    const std::string module = fmt::format("p{}", panel.module);
-    const std::string name = has_chips ? fmt::format("{}a{}", module, panel.chip) : module;
-    groups[module].push_back(name);
-    const ChipArea& area = panel.area;
-    const unsigned first_row = panel.module * run.shape.rows + area.row;
-    out += fmt::format(
-        "\n{0}/min_fs = {1}\n{0}/max_fs = {2}\n{0}/min_ss = {3}\n{0}/max_ss = {4}\n"
-        "{0}/fs = {5}\n{0}/ss = {6}\n{0}/corner_x = {7:.9g}\n{0}/corner_y = {8:.9g}\n"
-        "{0}/coffset = {9:.9f}\n",
-        name, area.col, area.col + area.cols - 1, first_row, first_row + area.rows - 1,
-        crystfel_direction(panel.col_step), crystfel_direction(panel.row_step), panel.corner[0],
-        panel.corner[1], panel.corner[2] * geometry.pixel_mm / 1000);
-  }
-  if (!has_chips) return out;
-  // So that refinement can move a module's chips together.
-  for (const auto& [module, chips] : groups) {
-    out += fmt::format("\ngroup_{} = {}", module, fmt::join(chips, ","));
-  }
-  return out + fmt::format("\ngroup_all = {}\n", fmt::join(groups | std::views::keys, ","));
-}
-
 // Nothing if it has not been stated.
 std::optional<Geometry> oriented_geometry(const FetchedRun& run) {
   const Geometry& own = run.settings.geometry.value();
@@ -283,8 +238,8 @@ CrystallographyFiles export_for_crystallography(const FetchedRun& fetched, const
         "some frames as masked.",
         parts.size(), frames.files.size() + parts.size() + kOtherOpenFiles));
   }
-  written.paths.push_back(
-      write_text_file(into / (stem + ".geom"), crystfel_geometry(run.id, settings, values)));
+  written.paths.push_back(write_text_file(
+      into / (stem + ".geom"), crystfel_geometry(run.id, settings, values, written.notes)));
   return written;
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "catalog/unverified.h"
 #include "files/hdf5.h"
 
 namespace trainline {
@@ -22,8 +23,12 @@ void write_metadata(hid_t file, RangeKey sequence, const RunLabels& labels,
     if (!text.empty()) hdf5::write_texts(metadata, name, {text}, H5T_CSET_UTF8);
   }
   write_array(metadata, "sequenceNumber", std::array{sequence.index});
-  std::vector<std::string> ids, roots, names;
+  std::vector<std::string> ids, roots, names, reductions;
   for (const ExdfSource& source : sources) {
+    if (source.root == kReduction) {
+      reductions.push_back(source.root + "/" + source.name);
+      continue;
+    }
     ids.push_back(source.root + "/" + source.name);
     roots.push_back(source.root);
     names.push_back(source.name);
@@ -32,9 +37,19 @@ void write_metadata(hid_t file, RangeKey sequence, const RunLabels& labels,
   hdf5::write_texts(listed, "dataSourceId", ids);
   hdf5::write_texts(listed, "root", roots);
   hdf5::write_texts(listed, "deviceId", names);
+  if (reductions.empty()) return;
+  hdf5::write_texts(create_group(metadata, "auxiliarySources"), kReduction, reductions);
 }
 
 }  // namespace
+
+// If it had no attribute, EXtra-data would look for its units in a file that is named ".".
+void create_view(hid_t group, const char* name, hid_t type, std::span<const hsize_t> extent,
+                 hid_t properties) {
+  Handle view = hdf5::create_dataset(group, name, type, extent, properties);
+  hdf5::set_attribute(view, "is_view", 1U);
+  view.close();
+}
 
 void write_exdf_index(hid_t file, RangeKey sequence, const RunSettings& run,
                       const RunLabels& labels, const std::vector<std::uint64_t>& trains,
@@ -45,6 +60,7 @@ void write_exdf_index(hid_t file, RangeKey sequence, const RunSettings& run,
   if (run.arrival_tolerance != 0ns) {
     hdf5::set_attribute(file, "arrival_tolerance_s", to_seconds(run.arrival_tolerance));
   }
+  if (has_unverified_trains(run)) hdf5::set_attribute(file, "unverified", 1U);
   write_metadata(file, sequence, labels, sources);
   std::vector<std::uint64_t> timestamps;
   for (const std::uint64_t train : trains) {
@@ -55,7 +71,9 @@ void write_exdf_index(hid_t file, RangeKey sequence, const RunSettings& run,
   const Handle index = create_group(file, "INDEX");
   write_array(index, "trainId", trains);
   write_array(index, "timestamp", timestamps);
-  write_array(index, "flag", std::vector<std::int32_t>(trains.size(), 1));
+  // EXtra-data calls a train with the flag 0 suspect.
+  write_array(index, "flag",
+              std::vector<std::int32_t>(trains.size(), has_unverified_trains(run) ? 0 : 1));
   write_array(index, "origin", std::vector<std::int32_t>(trains.size(), -1));
   for (const ExdfSource& source : sources) {
     const Handle group = create_group(index, source.name);

@@ -14,9 +14,12 @@
 
 namespace trainline {
 
+// The section for records of what was left out, which EXtra-data shows as `run.auxiliary`.
+inline constexpr const char* kReduction = "REDUCTION";
+
 // A source of an EXDF file, and where each train's entries lie in its datasets.
 struct ExdfSource {
-  std::string root;  // INSTRUMENT or CONTROL.
+  std::string root;  // INSTRUMENT, CONTROL or REDUCTION.
   std::string name;
   std::span<const std::uint64_t> first;
   std::span<const std::uint64_t> count;
@@ -24,6 +27,10 @@ struct ExdfSource {
 
 // Of the trains whose time is in their verdict, and not that of the run's beat.
 using TrainTimes = std::map<TrainId, WallTime>;
+
+// Makes a dataset whose `properties` map it onto others of the same file.
+void create_view(hid_t group, const char* name, hid_t type, std::span<const hsize_t> extent,
+                 hid_t properties);
 
 // Writes the groups METADATA and INDEX, which every EXDF file has.
 void write_exdf_index(hid_t file, RangeKey sequence, const RunSettings& run,

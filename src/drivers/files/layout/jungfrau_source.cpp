@@ -7,6 +7,7 @@
 
 #include "files/hdf5.h"
 #include "files/layout/exdf.h"
+#include "files/layout/exdf_index.h"
 #include "processing/calibration/constants.h"
 #include "processing/calibration/jungfrau.h"
 
@@ -93,7 +94,7 @@ void JungfrauSource::write_view(hid_t data, const char* key, const char* image_k
     checked(H5Sselect_hyperslab(there, H5S_SELECT_SET, from, nullptr, size + 1, nullptr));
     checked(H5Pset_virtual(properties, here, ".", source.c_str(), there));
   }
-  hdf5::create_dataset(data, key, type, extent, properties).close();
+  create_view(data, key, type, extent, properties);
 }
 
 }  // namespace trainline

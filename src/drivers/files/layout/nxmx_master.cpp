@@ -186,6 +186,8 @@ void write_detector(hid_t instrument, const RunSettings& run, const Geometry& ge
   text(detector, "depends_on", kDistancePath);
   text(detector, "sensor_material", "Si");
   number(detector, "sensor_thickness", geometry.sensor_mm, "mm");
+  number(detector, "x_pixel_size", geometry.pixel_mm, "mm");
+  number(detector, "y_pixel_size", geometry.pixel_mm, "mm");
   number(detector, "distance", geometry.distance_mm, "mm");
   field(detector, "underload_value", H5T_STD_I32LE, &values.lowest);
   field(detector, "saturation_value", H5T_STD_I32LE, &values.highest);

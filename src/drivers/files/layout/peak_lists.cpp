@@ -24,8 +24,7 @@ void read_spots(const RunSettings& run, const ModuleFile& from, std::span<const 
                 SpotsByFrame& into) {
   const auto module = static_cast<std::uint16_t>(from.key.part.index);
   const Handle file = hdf5::open_to_read(from.path);
-  const std::string group =
-      "/INSTRUMENT/" + selection_source_name(run.detector_name, module) + "/spots/";
+  const std::string group = spots_path(file, run.detector_name, module);
   const std::vector trains = read_all<std::uint64_t>(file, group + "trainId");
   const std::vector pulses = read_all<std::uint64_t>(file, group + "pulseId");
   const std::vector rows = read_all<float>(file, group + "row");

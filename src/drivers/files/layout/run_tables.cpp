@@ -12,6 +12,7 @@
 #include "base/overloaded.h"
 #include "catalog/tracks.h"
 #include "catalog/trigger_time.h"
+#include "catalog/unverified.h"
 #include "files/hdf5.h"
 #include "files/layout/exdf_index.h"
 #include "files/layout/result_table.h"
@@ -312,11 +313,13 @@ fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerBlock
                        std::uint32_t sequence, TableForm& form) {
   std::vector<std::uint64_t> trains, decided;
   std::vector<std::uint32_t> frames;
+  std::vector<std::uint8_t> unverified;
   std::vector<std::string> outcomes, reasons, qualities;
   for (const Verdict& verdict : verdicts) {
     trains.push_back(raw(verdict.train));
     decided.push_back(nanoseconds(verdict.decided_at));
     frames.push_back(verdict.frames);
+    unverified.push_back(is_unverified(run.settings, verdict) ? 1 : 0);
     outcomes.emplace_back(is_track(run.id) ? outcome_in_track(verdict.saved())
                                            : outcome_name(verdict));
     qualities.emplace_back(name_of(verdict.time_quality));
@@ -338,6 +341,7 @@ fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerBlock
         hdf5::write_text_column(group, "reason", reasons);
         if (is_track(run.id)) return;
         hdf5::write_text_column(group, "timeQuality", qualities);
+        if (has_unverified_trains(run.settings)) write_array(group, "unverified", unverified);
         write_out_of_step(file, verdicts);
         write_results(create_group(file, std::string("INSTRUMENT/") + kResultsSource), run,
                       verdicts, form);

@@ -5,10 +5,26 @@
 #include <stdexcept>
 
 #include "files/hdf5.h"
+#include "files/names.h"
 
 namespace trainline {
+namespace {
 
 using hdf5::write_array;
+
+// EXtra-data puts the file's tag in front of a name that does not end with that of a real source.
+std::string selection_source_name(std::string_view detector, unsigned module) {
+  return "KEEP/" + source_name(detector, module);
+}
+
+}  // namespace
+
+std::string spots_path(hid_t file, std::string_view detector, unsigned module) {
+  if (hdf5::checked(H5Lexists(file, kReduction, H5P_DEFAULT)) == 0) {
+    return fmt::format("/INSTRUMENT/{}/KEEP/{}CH0:output/spots/", detector, module);
+  }
+  return fmt::format("/{}/{}/spots/", kReduction, selection_source_name(detector, module));
+}
 
 void name_frame_reasons(hid_t group) {
   hdf5::set_attribute(hdf5::Handle(H5Dopen2(group, "reason", H5P_DEFAULT)), "names",
@@ -71,15 +87,14 @@ void SelectionSource::add(const RunSettings& run, const Record& record, const An
 std::vector<ExdfSource> SelectionSource::sources() const {
   std::vector<ExdfSource> all;
   for (const Table* table : {&frames_, &spots_, &audit_}) {
-    if (!table->name.empty())
-      all.push_back({"INSTRUMENT", table->name, table->first, table->count});
+    if (!table->name.empty()) all.push_back({kReduction, table->name, table->first, table->count});
   }
   return all;
 }
 
 void SelectionSource::write(hid_t file, const WriteFrames& write_frames) const {
   const auto group_of = [file](const Table& table) {
-    hdf5::Handle group = hdf5::create_group(file, "INSTRUMENT/" + table.name);
+    hdf5::Handle group = hdf5::create_group(file, fmt::format("{}/{}", kReduction, table.name));
     write_array(group, "trainId", table.trains);
     write_array(group, "pulseId", table.pulses);
     return group;

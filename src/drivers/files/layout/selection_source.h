@@ -3,9 +3,9 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <string_view>
 #include <vector>
 
-#include "base/selection_name.h"
 #include "files/layout/exdf_index.h"
 #include "files/store/records.h"
 #include "processing/spots/frame_notes.h"
@@ -15,8 +15,12 @@ namespace trainline {
 // Gives the dataset `reason` in this group the names of its values.
 void name_frame_reasons(hid_t group);
 
+// The path of a module's group of spots in its fetched file, which may be of an earlier release.
+std::string spots_path(hid_t file, std::string_view detector, unsigned module);
+
 // The source in a module's fetched file that has each frame's decision, the module's spots, and the
-// originals of the audited frames (docs/files.md).
+// originals of the audited frames (docs/guide/spots.md). Most trains have no spots or audit, so it
+// lies under REDUCTION, where EXtra-data does not ask for it in each train.
 class SelectionSource {
  public:
   // `annexes` has that of each piece in the log. Throws if one does not fit the run.

@@ -147,7 +147,7 @@ void SourceArrays::write_array(OverlayFile& file, std::size_t index) const {
     const std::string part = fmt::format("/PARTS/{}/{}", array.key, trains_[row]);
     checked(H5Pset_virtual(properties, whole, ".", part.c_str(), space_of(size)));
   }
-  hdf5::create_dataset(parent, name.c_str(), hdf5_type(array.type), extent, properties).close();
+  create_view(parent, name.c_str(), hdf5_type(array.type), extent, properties);
 }
 
 }  // namespace trainline

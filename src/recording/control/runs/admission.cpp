@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/selection_name.h"
 #include "catalog/constants_coverage.h"
 #include "catalog/dark_runs.h"
 #include "catalog/margin.h"
@@ -69,15 +68,6 @@ std::optional<Objection> misfit_of_sources(const Config& config, const Catalog& 
   using enum Objection::Kind;
   if (std::string flaw = flaw_of(request.sources, config.detector.name); !flaw.empty()) {
     return Objection{final, std::move(flaw)};
-  }
-  const bool has_frame_notes = request.keep == Keep::spots || request.audited_per_million != 0;
-  for (unsigned module = 0; has_frame_notes && module < config.detector.shape.modules; ++module) {
-    const std::string name = selection_source_name(config.detector.name, module);
-    if (std::ranges::count(request.sources, name, &SourceSpec::name) == 0) continue;
-    return Objection{final,
-                     fmt::format("the source \"{}\" has the name under which this run stores "
-                                 "why a module's frames were kept; rename the source",
-                                 name)};
   }
   if (!request.sources.empty() && catalog.next_run() > kLastRunWithTracks) {
     return Objection{final, fmt::format("runs after number {} cannot have [[sources]]",
