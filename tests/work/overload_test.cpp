@@ -117,6 +117,26 @@ class SlowProcessors : public Script {
 };
 
 TEST_P(SlowProcessors, OfBuildersShedWholeTrains) { overload(Role::builder, false); }
+// Storage then pulls only a few trains each time that the builder's loop comes round.
+TEST_P(SlowProcessors, OfABuilderWithAmpleMemoryFinishWhatTheyTakeIn) {
+  constexpr unsigned kSlowRate = 600;
+  constexpr double kLoad = 1.3;
+  Plan plan = fast_hall(Duration(1s) / kSlowRate);
+  plan.config.detector.shape = {.modules = 6, .frames = 1, .rows = 32, .cols = 64};
+  plan.config.hall.builders = 1;
+  Hall& hall = open(plan);
+  const auto& run = start(9 * kSlowRate);
+  until_trigger(run.first + kSlowRate / 2);
+  const BlockCounter blocks(hall);
+  limit(hall, blocks, {Role::builder}, 1 / kLoad);
+  crawl(hall, blocks, 3s);
+  const std::uint64_t before = run.tally.complete;
+  crawl(hall, blocks, 4s);
+  EXPECT_GE(static_cast<double>(run.tally.complete - before) / (4 * kSlowRate / kLoad), 0.8);
+  EXPECT_LT(hall.status(builder_node(0))["open_trains"], kSlowRate);
+  EXPECT_THAT(warnings(Role::builder), testing::HasSubstr("its processor is too slow"));
+}
+
 TEST_P(SlowProcessors, OfStorageNodesStoreWhatTheyCan) { overload(Role::storage, false); }
 // Known issue 2.38.
 TEST_P(SlowProcessors, OfFrontendsShedWholeTrains) { overload(Role::frontend, true); }

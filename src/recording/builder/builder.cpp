@@ -18,12 +18,6 @@ constexpr unsigned kStalledAfterTrains = 3;
 constexpr Duration kStalledFor = 10s;
 constexpr Duration kMostEarly = 5s;  // A clock that gives IDs from further ahead is wrong.
 
-// An attempt's own state is not in the memory that it reserves, so tiny trains are counted too.
-std::uint64_t most_open_trains(std::uint64_t memory) {
-  constexpr std::uint64_t kMemoryForEach = 128 << 10;
-  return std::max<std::uint64_t>(20'000, memory / kMemoryForEach);
-}
-
 // A front-end that cannot hear this builder goes on sending these, and serves no pull.
 bool is_unprompted(const Message& message) {
   const auto* offer = std::get_if<Offer>(&message);
@@ -66,7 +60,7 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                      report.builder.constants = constants_.newest_loaded();
                      report.stalled = stalled();
                      report.builder.storage_waits = timer_.take_waits();
-                     if (draining_)
+                     if (admission_.is_draining())
                        report.duty = open_trains() == 0 ? Duty::drained : Duty::draining;
                    }}),
       receiver_(host, config.network, 0),
@@ -181,7 +175,7 @@ void Builder::repeat_stored_claims(unsigned module) {
   const auto kept = static_cast<std::ptrdiff_t>(config_.detector.most_slots());
   claims.erase(claims.begin(), claims.end() - std::min(kept, std::ssize(claims)));
   host_.send(frontend_node(module),
-             Claims{quote(), std::move(claims), host_.now() - meter_.heard(module)});
+             Claims{admission_.quote(), std::move(claims), host_.now() - meter_.heard(module)});
 }
 
 Duration Builder::on_tick() {
@@ -202,8 +196,10 @@ Duration Builder::on_tick() {
   queue_.run();
   if (open_trains() == 0 && host_.now() >= quoted_busy_until_ && constants_.is_done() &&
       !desk_.wants_alignment()) {
+    admission_.on_rest();
     return mirror_.rest();
   }
+  admission_.on_tick(kTick);
   grant();
   return kTick;
 }
@@ -223,15 +219,9 @@ void Builder::tend_attempts() {
   });
 }
 
-bool Builder::lacks_memory(const OpenAttempts::Load& load) const {
-  const std::uint64_t memory = config_.hall.builder_memory_bytes;
-  return attempts_.all().size() >= most_open_trains(memory) ||
-         (load.reserved > load.spare && load.reserved - load.spare + train_memory_ > memory);
-}
-
 // An attempt's first claim has asked them all the same, so one that is back is heard.
 void Builder::spare_silent_frontends() {
-  if (lacks_memory(attempts_.load())) {
+  if (admission_.lacks_memory()) {
     const auto trains = static_cast<Duration::rep>(attempts_.all().size() * config_.hall.builders);
     frontends_.on_full(trains * config_.detector.beat.period, attempts_.awaited());
   }
@@ -244,9 +234,7 @@ void Builder::spare_silent_frontends() {
 
 // Otherwise a builder with little memory would take only that much in each renewal.
 void Builder::tell_of_free_memory() {
-  if (!has_quoted_no_memory_ || lacks_memory(attempts_.load())) return;
-  has_quoted_no_memory_ = false;
-  send_claims();
+  if (admission_.has_regained_memory()) send_claims();
 }
 
 void Builder::describe(nlohmann::json& status) {
@@ -255,6 +243,9 @@ void Builder::describe(nlohmann::json& status) {
       queue_.busy_for() > kStalledAfter || (stalled() && queue_.lag() > context_.times.takeover);
   if (is_own_fault) {
     warnings.emplace_back("it is too slow at processing its trains");
+  } else if (admission_.is_overworked()) {
+    warnings.emplace_back(
+        "its processor is too slow for so many trains, so add builders or give it more CPU");
   } else if (stalled()) {
     status["waits_for"] = verdicts_.waited() > kStalledAfter ? "control" : "storage";
     if (storage_.is_stalled()) warnings.emplace_back("most storage nodes do not answer it");
@@ -325,19 +316,15 @@ void Builder::receive(unsigned module, const Offer& offer) {
     }
     if (offer.kind == Offer::Kind::answer) return;
     const Run* run = mirror_.catalog().find(offer.train.run);
-    if (run != nullptr) {
-      train_memory_ = memory_for(*run);
-      protection_ = mirror_.catalog().protection_of(run->settings);
-    }
-    const Quote present = quote();
+    if (run != nullptr) admission_.note_offer(*run);
+    const Quote present = admission_.quote();
     if (run == nullptr || !can_build(*run, offer.train.train) || verdicts_.contains(offer.train) ||
-        !can_promise(offer, present)) {
+        !admission_.can_promise(offer, present)) {
       ++declined_;
       host_.send(frontend_node(module), Decline{offer.train, present});
       quoted_.reset();
       return;
     }
-    make_room(train_memory_);
     begin_attempt(*run, offer.train.train, offer.kind == Offer::Kind::copy);
     attempts_.note_keep(offer.keep);
     ++accepted_;
@@ -353,61 +340,16 @@ void Builder::receive(unsigned module, const Offer& offer) {
   update(offer.train, [&](Attempt& attempt) { attempt.on_offer(module, offer); });
 }
 
-Quote Builder::quote() {
-  const OpenAttempts::Load load = attempts_.load();
-  Quote quote{.blocked = load.is_blocked || !mirror_.in_contact() ||
-                         (protection_ &&
-                          !protection_->can_meet(protection_->floor, storage_.with_room())) ||
-                         storage_.is_stalled(),
-              .backlog = static_cast<float>(load.backlog),
-              .unstored = static_cast<float>(load.unstored),
-              .train_time = meter_.train_time()};
-  const std::uint64_t memory = config_.hall.builder_memory_bytes;
-  has_quoted_no_memory_ = has_quoted_no_memory_ || lacks_memory(load);
-  if (draining_ || lacks_memory(load)) {
-    quote.room = Quote::Room::none;
-  } else if (load.reserved > 0 && load.reserved + 2 * train_memory_ > memory) {
-    quote.room = Quote::Room::for_a_train;
-  }
-  return quote;
-}
-
-// A builder with nothing else to do takes a train however slow it is, since that is better than
-// nobody. The front-ends have chosen it by an older quote, so it allows for a little change.
-bool Builder::can_promise(const Offer& offer, const Quote& quote) const {
-  const Duration train_time = quote.train_time.value_or(0ns);
-  const Duration wait =
-      from_seconds(quote.backlog * to_seconds(train_time)) - context_.times.takeover;
-  if (offer.kind == Offer::Kind::copy)
-    return quote.room == Quote::Room::for_a_copy_too && wait <= 0ns;
-  return quote.room != Quote::Room::none && (wait <= 0ns || wait + train_time <= offer.keep);
-}
-
-// A module that alone is awaited by trains which hold half of the memory, or that has held up the
-// last trains. Healthy front-ends then queue for room, though the builders have time to spare.
-std::optional<unsigned> Builder::straggler() {
-  for (const auto& [module, bytes] : attempts_.held_up()) {
-    if (2 * bytes + train_memory_ > config_.hall.builder_memory_bytes) return module;
-  }
-  return meter_.laggard();
-}
-
-// Copies give way to a new train, the newest first.
-void Builder::make_room(std::uint64_t bytes) {
-  while (attempts_.load().reserved + bytes > config_.hall.builder_memory_bytes) {
-    const std::optional<TrainKey> copy = attempts_.newest_spare();
-    if (!copy) return;
+void Builder::begin_attempt(const Run& run, TrainId train, bool is_copy) {
+  while (const std::optional<TrainKey> copy = admission_.copy_in_the_way(run)) {
     abandon(*copy, Reason::none);
   }
-}
-
-void Builder::begin_attempt(const Run& run, TrainId train, bool is_copy) {
   if (attempts_.all().empty()) claimed_ = host_.now();
   host_.tick_within(kTick);
   frontends_.on_attempt({run.id, train}, attempts_.awaited());
-  const std::optional<unsigned> module = straggler();
-  Attempt& attempt =
-      attempts_.add({run.id, train}, Attempt(context_, run, train, is_copy), memory_for(run));
+  const std::optional<unsigned> module = admission_.straggler();
+  Attempt& attempt = attempts_.add({run.id, train}, Attempt(context_, run, train, is_copy),
+                                   admission_.memory_for(run));
   if (module) attempt.on_straggler(*module);
 }
 
@@ -417,6 +359,7 @@ void Builder::review(TrainKey train, const Attempt& attempt) {
   overdue_in_a_row_ = 0;
   if (const Verdict* verdict = attempt.proposal()) {
     verdicts_.add(train, *verdict);
+    admission_.note_stored();
     attempts_.erase(train);
   }
 }
@@ -488,8 +431,7 @@ void Builder::follow_tuning() {
   for (const TrainKey train : again) {
     close(train);
     const Run& run = *mirror_.catalog().find(train.run);
-    if (!can_build(run, train.train) || quote().room == Quote::Room::none) continue;
-    make_room(memory_for(run));
+    if (!can_build(run, train.train) || admission_.quote().room == Quote::Room::none) continue;
     begin_attempt(run, train.train, false);
     send_claims(train);
   }
@@ -507,21 +449,6 @@ bool Builder::can_build(const Run& run, TrainId train) {
          (!settings.needs_constants() || constants_.find(settings.dark_run) != nullptr) &&
          (config_.detector.gives_train_ids() ||
           train <= settings.beat.train_at(host_.wall() + kMostEarly));
-}
-
-// Enough for pixels that do not compress, and for the parity that one more loss would need.
-std::uint64_t Builder::memory_for(const Run& run) const {
-  const unsigned modules = run.settings.shape.modules;
-  const RunSettings rule{.shape = run.settings.shape,
-                         .protection = mirror_.catalog().protection_of(run.settings)};
-  const unsigned groups = failure_groups(rule, storage_.linked()).size();
-  const unsigned rows =
-      std::max(parity_rows(rule, groups), parity_rows(rule, std::max(3U, groups) - 1));
-  unsigned copies = run.settings.keep == Keep::all ? 0 : modules;
-  if (run.settings.keeps_originals()) {
-    copies += (2 * modules + rows) * run.settings.audited_per_million / kMillion;
-  }
-  return std::uint64_t{modules + copies + rows} * max_piece_bytes(run.settings.shape);
 }
 
 // Others take over the trains of a builder that does no work, so that none of them waits for long.
@@ -553,7 +480,7 @@ void Builder::send_claims(std::optional<TrainKey> only) {
   if (!only) {
     for (const TrainKey train : due) update(train, [](Attempt& attempt) { attempt.tend(); });
   }
-  const Quote present = quote();
+  const Quote present = admission_.quote();
   const double train_s = to_seconds(present.train_time.value_or(0ns));
   std::vector<Claims> by_module(modules(), Claims{present});
   for (const TrainKey train : due) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "builder/admission.h"
 #include "builder/constants_loader.h"
 #include "builder/open_attempts.h"
 #include "builder/sampler.h"
@@ -13,9 +14,8 @@
 
 namespace trainline {
 
-// The node that gathers whole trains and stores them. It accepts a front-end's offer if it has the
-// memory for the train, and can take it in before the front-ends' buffers overflow. Each train that
-// it accepts is an Attempt:
+// The node that gathers whole trains and stores them. Its Admission decides which of the
+// front-ends' offers it accepts. Each train that it accepts is an Attempt:
 //
 //   front-ends -> FrameQueue -> Assembly ->  Delivery  ->  VerdictQueue
 //                 unpacks       corrects,    sends to      proposes to the
@@ -33,7 +33,7 @@ class Builder : public Node {
   Bytes landing(NodeId from, const Message& message, std::size_t size) override {
     return receiver_.landing(from, message, size);
   }
-  void set_draining(bool draining) override { draining_ = draining; }
+  void set_draining(bool draining) override { admission_.set_draining(draining); }
   void describe(nlohmann::json& status) override;
 
  private:
@@ -53,11 +53,6 @@ class Builder : public Node {
   void follow_tuning();
 
   [[nodiscard]] bool can_build(const Run& run, TrainId train);
-  [[nodiscard]] Quote quote();
-  [[nodiscard]] std::optional<unsigned> straggler();
-  [[nodiscard]] bool can_promise(const Offer& offer, const Quote& quote) const;
-  void make_room(std::uint64_t bytes);
-  [[nodiscard]] std::uint64_t memory_for(const Run& run) const;
   [[nodiscard]] bool stalled();
   [[nodiscard]] bool is_behind();
   [[nodiscard]] unsigned modules() const { return config_.detector.shape.modules; }
@@ -68,7 +63,6 @@ class Builder : public Node {
   // Of one new attempt, or else all that are due.
   void send_claims(std::optional<TrainKey> only = {});
   void grant();
-  [[nodiscard]] bool lacks_memory(const OpenAttempts::Load& load) const;
   void spare_silent_frontends();
   void tell_of_free_memory();
 
@@ -93,14 +87,11 @@ class Builder : public Node {
   SavingProgress progress_;
   Attempt::Context context_;
   OpenAttempts attempts_{config_};
+  Admission admission_{host_, config_, mirror_, storage_, meter_, attempts_};
   std::array<StorageSet, 3> storage_seen_;  // When all attempts were last tended.
   VerdictQueue verdicts_;
   std::map<unsigned, WallTime> linked_at_;  // By module.
-  bool draining_ = false;
-  bool has_quoted_no_memory_ = false;
-  std::uint64_t train_memory_ = 0;         // What the last train that was offered needs.
-  std::optional<Protection> protection_;   // Likewise.
-  std::optional<Quote> quoted_ = Quote{};  // What all front-ends were last told, if they agree.
+  std::optional<Quote> quoted_ = Quote{};   // What all front-ends were last told, if they agree.
   Instant quoted_busy_until_{};
   Instant claimed_{};
   unsigned overdue_in_a_row_ = 0;  // Attempts that were overdue when they ended unfinished.

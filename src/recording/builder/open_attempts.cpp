@@ -70,7 +70,8 @@ OpenAttempts::Load OpenAttempts::load() {
           .reserved = reserved_,
           .spare = spare_,
           .is_blocked = blocking_ > 0,
-          .assembling = trains_in(Line::assembling).size()};
+          .assembling = trains_in(Line::assembling).size(),
+          .storing = trains_in(Line::storing).size() + trains_in(Line::overdue).size()};
 }
 
 // Attempts pull oldest first, and copies last. Beyond the head, each counts as an average one.

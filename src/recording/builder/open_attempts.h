@@ -51,6 +51,7 @@ class OpenAttempts {
     std::uint64_t spare = 0;  // Of that, what copies would give up.
     bool is_blocked = false;  // An attempt that should be storing is overdue.
     std::size_t assembling = 0;
+    std::size_t storing = 0;  // They have been taken in, and wait to be stored.
   };
   using Tend = std::function<void(TrainKey)>;
 
