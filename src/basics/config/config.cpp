@@ -21,6 +21,13 @@ std::size_t DetectorConfig::most_slots() const {
   return std::max(slots(), std::min(kAffordableBytes / shape.fragment_bytes(), kMaxSlots));
 }
 
+std::size_t DetectorConfig::room(std::size_t wanted) const {
+  const std::size_t fragment = shape.fragment_bytes();
+  if (buffer_bytes) return (*buffer_bytes + fragment / 2) / fragment;
+  wanted = std::max<std::size_t>(wanted, std::size_t{kAttemptsOfRoom} * shape.modules);
+  return std::max(slots(), std::min<std::size_t>(wanted, affordable_bytes / fragment));
+}
+
 bool is_recorded(const DeviceGroup& group) {
   const auto record = nlohmann::json::parse(group.options_json)["record"];
   return record == true || (record.is_array() && !record.empty());

@@ -54,6 +54,9 @@ struct DetectorConfig {
   bool are_stages_unstated = false;  // Neither the file nor the source tells `shape.gain_stages`.
   Beat beat;
   Duration buffer = 2s;
+  std::optional<std::uint64_t> buffer_bytes;  // The exact size of a front-end's buffer, if given.
+  // Otherwise it may grow this far beyond `buffer`. A front-end sets it from its machine's memory.
+  std::uint64_t affordable_bytes = 0;
   Source source = Source::synthetic;
   std::string replay_file;  // Absolute once loaded; "{module}" is still in it.
   std::string replay_dataset = "/data";
@@ -100,6 +103,11 @@ struct DetectorConfig {
   [[nodiscard]] std::size_t slots() const;
   // The most that a front-end makes room for if they come faster.
   [[nodiscard]] std::size_t most_slots() const;
+  // The raw fragments that a front-end has room for: `buffer_bytes`, or else the more of `slots()`
+  // and as many of `wanted` as it can afford. By default it wants three whole trains' bytes.
+  [[nodiscard]] std::size_t room(std::size_t wanted = 0) const;
+  // For an attempt, a second one and a margin.
+  static constexpr unsigned kAttemptsOfRoom = 3;
   static constexpr std::size_t kMaxSlots = 100'000;
 };
 
