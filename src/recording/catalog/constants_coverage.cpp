@@ -7,12 +7,14 @@
 #include <map>
 #include <set>
 
+#include "base/common_mode_limit.h"
 #include "base/nominal_gains.h"
 
 namespace trainline {
 namespace {
 
 constexpr double kSameWavelength = 0.02;  // Relative.
+constexpr unsigned kFormatThatChecksSwitching = 6;
 constexpr const char* kRenewThem = "; renew them with a dark run or an import";
 
 // Such as "cells 0, 12-15".
@@ -64,6 +66,25 @@ std::string why_gains_misfit(const Run& dark, const RunSettings& run) {
   return run.shape.stages() == 1
              ? "it began with no processing.adu_per_photon or imported gains"
              : "it began with no geometry.wavelength_angstrom, which its gains need";
+}
+
+std::string why_thresholds_are_unchecked(const std::map<RunId, Run>& runs, const Run& dark) {
+  for (const ModuleConstants& module : dark.constants) {
+    for (const ConstantsPart& part : module.parts) {
+      if (part.kind != ConstantsPart::Kind::thresholds) continue;
+      const auto found = runs.find(part.run);
+      const Run& origin = found == runs.end() ? dark : found->second;
+      const bool rests_on_no_dark_run =
+          origin.settings.imported && origin.settings.dark_run == RunId{};
+      if (origin.settings.ledger_format >= kFormatThatChecksSwitching || rests_on_no_dark_run)
+        continue;
+      return fmt::format(
+          "the thresholds of run {} are from release 0.4.0 or earlier, which did not check that "
+          "pixels switched; take the three dark runs again, or import /threshold",
+          raw(origin.id));
+    }
+  }
+  return {};
 }
 
 std::vector<unsigned> cells_in_use(const RunSettings& run, const FramePattern& sent) {
@@ -135,7 +156,7 @@ Conversion conversion_for(Conversion configured, bool follows_wavelength, const 
     configured.adu_per_photon =
         nominal_gains(shape.gain_stages)[0] * photon_kev(geometry->wavelength_angstrom);
   }
-  return configured;
+  return with_feasible_common_mode(configured);
 }
 
 std::string what_is_missing(const Shape& shape, std::span<const ConstantsPart> parts,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -20,6 +21,10 @@ std::string why_wavelength_misfits(const Run& dark, const std::optional<Geometry
 
 // Why the run's values would not be photons, for that or any other cause. Empty if they would.
 std::string why_gains_misfit(const Run& dark, const RunSettings& run);
+
+// Why an AGIPD's thresholds may miscount pixels: releases up to 0.4.0 did not check that a pixel
+// switched in its dark runs. Empty if none of this dark run's are that old.
+std::string why_thresholds_are_unchecked(const std::map<RunId, Run>& runs, const Run& dark);
 
 // The cells that a train named, or else the run's, in rising order.
 std::vector<unsigned> cells_in_use(const RunSettings& run, const FramePattern& sent);

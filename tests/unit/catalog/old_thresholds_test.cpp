@@ -20,5 +20,23 @@ TEST(OldThresholds, AreInferredInTheCellsThatHavePedestalsOfEveryStage) {
   EXPECT_NE(why_counts_are_lost(dark, 0, {}, std::array{4U}, 3), "");
 }
 
+TEST(OldThresholds, AreUncheckedUntilTheyAreMeasuredAgain) {
+  using enum ConstantsPart::Kind;
+  std::map<RunId, trainline::Run> runs;
+  trainline::Run& old = runs[RunId{1}] = {.id = RunId{1}, .settings = {.ledger_format = 5}};
+  old.constants.emplace_back().parts = {{.kind = thresholds}};
+  EXPECT_NE(why_thresholds_are_unchecked(runs, old), "");
+
+  trainline::Run& later = runs[RunId{2}] = {.id = RunId{2}};
+  auto& parts = later.constants.emplace_back().parts;
+  parts = {{.kind = thresholds}, {.kind = thresholds, .stage = 1, .run = old.id}};
+  EXPECT_NE(why_thresholds_are_unchecked(runs, later), "");
+  parts.back().run = {};
+  EXPECT_EQ(why_thresholds_are_unchecked(runs, later), "");
+
+  old.settings.imported = true;
+  EXPECT_EQ(why_thresholds_are_unchecked(runs, old), "");
+}
+
 }  // namespace
 }  // namespace trainline

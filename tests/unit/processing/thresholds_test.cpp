@@ -10,6 +10,7 @@
 #include "processing/calibration/stage_darks.h"
 #include "processing/calibration/stage_renewal.h"
 #include "processing/piece.h"
+#include "processing/reading/calibrator.h"
 
 namespace trainline {
 namespace {
@@ -19,6 +20,7 @@ using Counts = std::array<int, 3>;     // Of a pixel in each stage.
 
 const Shape kShape{1, 1, 4, 4, GainStages::agipd};
 constexpr std::size_t kPixels = 16;
+constexpr std::size_t kStuck = 5;  // A pixel that never leaves stage 0.
 constexpr std::array kPedestals{5000, 7000, 8000};
 constexpr std::array kLevels{6000, 8000, 10000};
 constexpr std::array kAdu{1320, 943, 2095};  // Of kTrue, with nominal gains.
@@ -27,7 +29,7 @@ constexpr Counts kUnknown{kUnknownCount, kUnknownCount, kUnknownCount};
 constexpr std::array<Held, 5> kUnheld{{{0, 0, 0}, {0, 2, 1}, {0, 0, 2}, {0, 1, 1}, {0, 2, 2}}};
 
 // As release 0.4.0 stored them: no least steps or origins, and every threshold midway.
-Bytes old_constants(Held held) {
+Bytes old_constants(Held held, bool has_stuck_pixel = false) {
   StageConstants old = decode_constants(kShape, {}, 66);
   widen(old.modes[0].pedestal, 1, 0.0F);
   widen<std::uint16_t>(old.level, 1, 0);
@@ -38,6 +40,11 @@ Bytes old_constants(Held held) {
     std::ranges::fill(old.level.at(0, stage), level(stage));
     if (stage == 2) continue;
     std::ranges::fill(old.threshold.at(0, stage), (level(stage) + level(stage + 1)) / 2);
+  }
+  for (unsigned stage = 0; has_stuck_pixel && stage < 3; ++stage) {
+    old.modes[0].pedestal.at(0, stage)[kStuck] = kPedestals[0];
+    old.level.at(0, stage)[kStuck] = kLevels[0] + 2 * stage;
+    if (stage < 2) old.threshold.at(0, stage)[kStuck] = kLevels[0] + 2 * stage + 1;
   }
   set_nominal_gains(kShape, 66, {}, old);
   return encode_constants(kShape, old, 66);
@@ -84,6 +91,39 @@ TEST(Thresholds, UnheldDarkRunsOfAnEarlierReleaseCountOnlyItsOwnRuns) {
   for (const Held& held : kUnheld) {
     EXPECT_EQ(counts_by(old_constants(held)), kUnknown) << testing::PrintToString(held);
     EXPECT_EQ(counts_by(old_constants(held), OldThresholds::as_they_are)[0], kTrue[0]);
+  }
+}
+
+TEST(Thresholds, APixelThatDidNotSwitchForAnEarlierReleaseGetsNoCount) {
+  const Bytes old = old_constants({0, 1, 2}, true);
+  EXPECT_EQ(counts_by(old), kUnknown);
+
+  // Readers have the time to mask just that pixel. Noise has taken it over both thresholds.
+  std::vector<std::uint16_t> frame(kPixels, kPedestals[0] + kAdu[0]);
+  frame.resize(2 * kPixels, kLevels[0] + 9);
+  PieceWriter writer(kShape, {}, 0);
+  writer.add_frame(std::as_bytes(std::span(frame)));
+  writer.finish();
+  const Bytes counted = Calibrator(kShape, 0, old, Processing::raw, {.common_mode = false})
+                            .count_photons(writer.bytes());
+  const Chunk chunk = read_piece_index(counted.span(), counted.size()).value().chunks.at(0);
+  std::vector<std::uint16_t> counts(kPixels), expected(kPixels, kTrue[0]);
+  ASSERT_TRUE(decode_chunk(counted.slice(chunk.offset, chunk.size).span(), counts));
+  expected[kStuck] = kUnknownCount;
+  EXPECT_EQ(counts, expected);
+}
+
+TEST(Thresholds, ReadersCountNothingByUnheldDarkRunsOfAnEarlierRelease) {
+  for (const Held& held : kUnheld) {
+    EXPECT_EQ(counts_by(without_baseless_thresholds(kShape, old_constants(held), 66)), kUnknown);
+  }
+}
+
+// So it is with the synthetic AGIPD, which cannot be held in a later stage.
+TEST(Thresholds, OneDarkRunAfterUnheldOnesOfAnEarlierReleaseCountsTheFirstStage) {
+  for (const Held& held : kUnheld) {
+    EXPECT_EQ(counts_by(after_dark(old_constants(held), 0, 0).constants),
+              (Counts{kTrue[0], kUnknownCount, kUnknownCount}));
   }
 }
 

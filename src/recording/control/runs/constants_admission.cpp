@@ -57,6 +57,9 @@ std::optional<Objection> misfit_of_constants(const Config& config, const Catalog
   }
   const Objection::Kind misfit = kind_of_misfit(config.detector);
   if (settings.processing == Processing::photons) {
+    if (const std::string why = why_thresholds_are_unchecked(catalog.runs(), *dark); !why.empty()) {
+      return Objection{for_now, why + ", or leave --processing out"};
+    }
     if (const std::string why = why_photons_are_lost(config, view, settings, *dark); !why.empty()) {
       return Objection{misfit, why + ", or leave --processing out"};
     }

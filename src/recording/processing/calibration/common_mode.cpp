@@ -6,6 +6,7 @@
 #include <numbers>
 #include <optional>
 
+#include "base/common_mode_limit.h"
 #include "base/shape.h"
 
 namespace trainline {
@@ -14,8 +15,6 @@ namespace {
 // Pixels within this many photons of zero are called dim, and only they are looked at. Further up,
 // small errors of gain smear the peaks out.
 constexpr int kDimPhotons = 16;
-// Whole ADU cannot show peaks that are closer than this.
-constexpr double kLeastAduPerPhoton = 8;
 // Values with no peaks pass for having some in exp(-14) of all chips (Rayleigh's test).
 constexpr double kLeastPeakEvidence = 14;
 // The furthest that the peak without photons is looked for, in photons from zero. Light cannot be
@@ -117,7 +116,7 @@ class Peaks {
 }  // namespace
 
 CommonMode common_mode_of(SimdPath path, const Chip& chip, double adu_per_photon) {
-  if (adu_per_photon < kLeastAduPerPhoton) return {};
+  if (adu_per_photon < kLeastAduForCommonMode) return {};
   const double limit = kDimPhotons * adu_per_photon;
   const auto step = static_cast<std::int16_t>(std::lrint(kFullTurn / adu_per_photon));
   // One photon is a full turn, so pixels with any number of photons point the same way.

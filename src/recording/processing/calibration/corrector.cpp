@@ -310,12 +310,14 @@ Corrector::Corrector(const Shape& shape, unsigned module, Bytes constants, Proce
             .photons_per_adu = static_cast<float>(1 / conversion.adu_per_photon),
             .regions = tuning.regions,
             .lit_photons = static_cast<float>(tuning.lit_photons)},
-      path_(path),
-      old_thresholds_(old_thresholds) {
+      path_(path) {
   check(plan_.regions.size() <= Tuning::kMostRegions, "a tuning has few regions");
   plan_.exposure = exposure_in(shape, plan_.constants);
   plan_.stage_maps = stage_maps_in(shape, plan_.constants);
   check(plan_.stage_maps || shape.stages() == 1, "gain stages have stage maps");
+  if (plan_.stage_maps && old_thresholds == OldThresholds::checked) {
+    unsound_cells_ = cells_with_baseless_thresholds(*plan_.stage_maps);
+  }
   if (!plan_.stage_maps && stored != Processing::photons && !plan_.common_mode) {
     plan_.unit_gains = unit_gains_in(pixel_maps_in(shape, plan_.constants).gain);
   }
@@ -332,8 +334,7 @@ Corrector::Corrector(const Shape& shape, unsigned module, Bytes constants, Proce
 bool Corrector::fits(unsigned cell, GainMode mode) const {
   if (!plan_.stage_maps) return exposures_fit(plan_.exposure, mode.exposure);
   return plan_.stage_maps->for_frame(plan_.shape, cell, mode) != nullptr &&
-         (old_thresholds_ == OldThresholds::as_they_are ||
-          !has_baseless_thresholds(*plan_.stage_maps, cell));
+         !(unsound_cells_.covers(cell) && unsound_cells_.at(cell, 0).front() != 0);
 }
 
 FrameSums Corrector::unmeasured() const {

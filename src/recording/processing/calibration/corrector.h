@@ -93,7 +93,7 @@ class Corrector {
   Plan plan_;
   std::vector<std::uint32_t> bad_pixels_;  // Of constants without stage maps.
   SimdPath path_;
-  OldThresholds old_thresholds_;
+  CellPlanes<std::vector<std::uint8_t>> unsound_cells_;  // Whose old thresholds give no counts.
 };
 
 }  // namespace trainline

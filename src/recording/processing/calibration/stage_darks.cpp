@@ -343,6 +343,7 @@ RenewedConstants compute_stage_constants(const Shape& shape, const StageDark& da
   }
   RenewedConstants renewed{.only_fixed_gain = by_mode.empty() && !frames.empty()};
   StageConstants made = decode_constants(shape, dark.earlier, dark.adu_per_photon);
+  forget_unheld_dark_runs(made);
   std::vector<ConstantsPart> origins;
   for (const auto& [mode, series] : by_mode) {
     if (Renewal(shape, dark, mode, made, origins, renewed).apply(series, most_frames)) {

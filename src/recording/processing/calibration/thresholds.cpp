@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace trainline {
 namespace {
@@ -14,14 +15,13 @@ std::uint16_t no_threshold_above(unsigned below) {
   return below == 0 ? kBadThreshold : kNoThreshold;
 }
 
-int step_above(const auto& constants, unsigned cell, unsigned below, std::size_t pixel) {
+int step_above(const StageConstants& constants, unsigned cell, unsigned below, std::size_t pixel) {
   return constants.level.at(cell, below + 1)[pixel] - constants.level.at(cell, below)[pixel];
 }
 
 // Releases up to 0.4.0 put a threshold between any two levels.
-bool is_baseless(const auto& constants, unsigned cell, unsigned below, std::size_t pixel) {
-  return constants.threshold.at(cell, below)[pixel] != no_threshold_above(below) &&
-         step_above(constants, cell, below, pixel) < least_step_for(0);
+bool is_baseless(std::uint16_t threshold, unsigned below, int step) {
+  return threshold != no_threshold_above(below) && step < static_cast<int>(kLeastStep);
 }
 
 // For most pixels, from each stage that has levels to the next that has.
@@ -134,7 +134,7 @@ void recover_level_origins(StageConstants& constants) {
       if (constants.threshold_origin(cell, below) != ThresholdOrigin::measured) continue;
       const std::span threshold = constants.threshold.at(cell, below);
       for (std::size_t i = 0; i < level.pixels; ++i) {
-        if (is_baseless(constants, cell, below, i)) {
+        if (is_baseless(threshold[i], below, step_above(constants, cell, below, i))) {
           threshold[i] = no_threshold_above(below);
         } else if (threshold[i] == no_threshold_above(below) &&
                    are_apart(constants, cell, below, i)) {
@@ -152,19 +152,68 @@ void recover_level_origins(StageConstants& constants) {
   }
 }
 
-bool has_baseless_thresholds(const StageMaps& maps, unsigned cell) {
-  if (maps.level_origin.cells != 0) return false;
-  // A sample settles it. Its step takes it across the columns as well.
-  constexpr std::size_t kSampledPixels = 61;
-  const std::size_t pixels = maps.level.pixels, step = (pixels / kSampledPixels) | 1U;
-  return std::ranges::any_of(std::array{0U, 1U}, [&](unsigned below) {
-    if (maps.threshold_origin(cell, below) != ThresholdOrigin::measured) return false;
-    std::size_t sampled = 0, baseless = 0;
-    for (std::size_t i = 0; i < pixels; i += step, ++sampled) {
-      baseless += is_baseless(maps, cell, below, i) ? 1 : 0;
+void forget_unheld_dark_runs(StageConstants& constants) {
+  const auto is_measured = [&](unsigned cell, unsigned stage) {
+    return constants.level.at(cell, stage).front() != 0;
+  };
+  const auto is_doubted = [&](unsigned cell, unsigned stage) {
+    return is_measured(cell, stage) && !constants.level_origin.at(cell, stage).front().is_trusted;
+  };
+  unsigned measured = 0, doubted = 0;
+  for (unsigned cell = 0; cell < constants.level.cells; ++cell) {
+    measured += is_measured(cell, 1) ? 1 : 0;
+    doubted += is_doubted(cell, 1) ? 1 : 0;
+  }
+  // A few dead cells stay as they are, which is masked.
+  if (2 * doubted <= measured || constants.imported_threshold_cells != 0) return;
+  for (unsigned cell = 0; cell < constants.level.cells; ++cell) {
+    for (unsigned stage = 0; stage < constants.level.planes; ++stage) {
+      if (!is_doubted(cell, stage)) continue;
+      std::ranges::fill(constants.level.at(cell, stage), 0);
+      std::ranges::fill(constants.least_step.at(cell, stage), least_step_for(0));
+      if (std::exchange(constants.level_origin.at(cell, stage).front(), {}).gave_pedestals) {
+        std::ranges::fill(constants.modes[0].pedestal.at(cell, stage), NAN);
+      }
+      for (unsigned below = stage == 2 ? 1 : 0; below <= std::min(stage, 1U); ++below) {
+        std::ranges::fill(constants.threshold.at(cell, below), kNoThreshold);
+      }
     }
-    return 2 * baseless > sampled;
-  });
+  }
+}
+
+CellPlanes<std::vector<std::uint8_t>> cells_with_baseless_thresholds(const StageMaps& maps) {
+  if (maps.level_origin.cells != 0) return {};
+  CellPlanes<std::vector<std::uint8_t>> found{maps.level.cells, 1, 1,
+                                              std::vector<std::uint8_t>(maps.level.cells)};
+  for (unsigned cell = 0; cell < found.cells; ++cell) {
+    for (unsigned below = 0; below < 2; ++below) {
+      if (maps.threshold_origin(cell, below) != ThresholdOrigin::measured) continue;
+      const std::span threshold = maps.threshold.at(cell, below);
+      const std::span lower = maps.level.at(cell, below), upper = maps.level.at(cell, below + 1);
+      std::uint8_t any = 0;
+      for (std::size_t i = 0; i < threshold.size(); ++i) {
+        any |= is_baseless(threshold[i], below, upper[i] - lower[i]) ? 1 : 0;
+      }
+      found.values[cell] |= any;
+    }
+  }
+  return found;
+}
+
+Bytes without_baseless_thresholds(const Shape& shape, const Bytes& constants,
+                                  double adu_per_photon) {
+  const std::optional<StageMaps> maps = stage_maps_in(shape, constants);
+  if (!maps) return constants;
+  const std::vector<std::uint8_t> is_flawed = cells_with_baseless_thresholds(*maps).values;
+  if (std::ranges::count(is_flawed, 1) == 0) return constants;
+  StageConstants renewed = decode_constants(shape, constants, adu_per_photon);
+  for (unsigned cell = 0; cell < is_flawed.size(); ++cell) {
+    // Any of its three dark runs may have been the one that was not held.
+    if (is_flawed[cell] != 0 && !renewed.level_origin.at(cell, 1).front().is_trusted) {
+      std::ranges::fill(renewed.threshold.at(cell, 0), kBadThreshold);
+    }
+  }
+  return encode_constants(shape, renewed, adu_per_photon);
 }
 
 }  // namespace trainline

@@ -26,8 +26,15 @@ std::vector<std::uint16_t> thresholds_in_force(const StageConstants& constants, 
 void supersede_levels(StageConstants& constants, unsigned cell);
 // For constants of releases up to 0.5.0, which kept only the levels and the verdicts.
 void recover_level_origins(StageConstants& constants);
-// Whether most of a cell's thresholds are from dark runs that were not held in their stages. Only
-// constants of releases up to 0.4.0 have such, and only until they are renewed.
-bool has_baseless_thresholds(const StageMaps& maps, unsigned cell);
+// Drops what an earlier release's dark runs gave, if most cells show that one of them was not held
+// in its stage. The next dark runs then begin as if they were the first.
+void forget_unheld_dark_runs(StageConstants& constants);
+
+// The cells in which some pixel has a threshold although it did not switch in the dark runs. Only
+// constants of releases up to 0.4.0 have such, and only until they are renewed. It reads them all.
+CellPlanes<std::vector<std::uint8_t>> cells_with_baseless_thresholds(const StageMaps& maps);
+// The same constants, with those pixels masked. That takes a copy, unless there are none.
+Bytes without_baseless_thresholds(const Shape& shape, const Bytes& constants,
+                                  double adu_per_photon);
 
 }  // namespace trainline

@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "processing/calibration/constants.h"
+#include "processing/calibration/thresholds.h"
 #include "processing/spots/frame_notes.h"
 
 namespace trainline {
@@ -27,14 +28,16 @@ std::vector<std::span<const std::byte>> chunks_in(const Bytes& piece,
 Calibrator::Calibrator(const Shape& shape, unsigned module, const Bytes& constants,
                        Processing stored, const Conversion& conversion, bool is_old_run)
     : shape_(shape),
-      constants_(constants),
+      constants_(is_old_run
+                     ? constants
+                     : without_baseless_thresholds(shape, constants, conversion.adu_per_photon)),
       stored_(stored),
-      corrector_(shape, module, constants, Processing::photons, conversion, Tuning{},
+      corrector_(shape, module, constants_, Processing::photons, conversion, Tuning{},
                  best_simd_path(),
                  is_old_run ? OldThresholds::as_they_are : OldThresholds::checked),
-      plain_(std::async(std::launch::deferred, plain_differences, shape, constants,
+      plain_(std::async(std::launch::deferred, plain_differences, shape, constants_,
                         conversion.ceiling_adu)) {
-  const std::span mask = pixel_maps_in(shape, constants).mask;
+  const std::span mask = pixel_maps_in(shape, constants_).mask;
   for (std::uint32_t pixel = 0; pixel < mask.size(); ++pixel) {
     if (mask[pixel] != 0) always_masked_.push_back(pixel);
   }
