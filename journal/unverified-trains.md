@@ -19,6 +19,7 @@ The rules on arrivals stay, and still keep apart what they can see.
 
 In the files the mark is `INDEX/flag` = 0, which is how European XFEL marks a train whose ID did not come from the timing system. EXtra-data includes such trains unless it is told `inc_suspect_trains=False`, so no script loses data by it.
 
-## What is left
+## Timestamps that stop
 
-The mark is fixed when the run starts. A detector whose timestamps stop in the middle of a run is judged by arrivals from then on, unmarked.
+The mark is fixed when the run starts. A test whose detector stopped giving timestamps in mid-run got 25 more complete trains, judged by arrivals and unmarked.
+A flag in each verdict would cover that, at the price of a field in verdicts, pieces and adoption for a case that needs new firmware in mid-run. Instead such a module's frames are kept apart, with a reason that says to start a new run.

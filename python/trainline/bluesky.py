@@ -380,6 +380,7 @@ class Detector:
     """Records one run for a whole scan. Each step names the `trains` trains after its trigger.
 
     A step ends when they all have their verdicts. It fails if any was lost, unless `allow_lost`.
+    If a further source is missing in a step's trains, the scan ends with a warning.
     `run_options` are those of `Hall.start_run`.
     """
 
@@ -410,6 +411,7 @@ class Detector:
         self._ended: Exception | None = None
         self._step: dict[str, int] = {}
         self._step_time = 0.0
+        self._taken: set[int] = set()  # The trains of the run's steps.
         self._next = 0  # No step may take an earlier train.
         self._triggers = 0
         self._triggered: Status | None = None
@@ -419,6 +421,7 @@ class Detector:
         self._staged, self._labels = True, None
         self._clock = _HallClock(self._hall)
         self._verdicts, self._ended, self._next = {}, None, self.run.first_train
+        self._taken = set()
         self._follower = threading.Thread(target=self._follow, args=(self.run,), daemon=True)
         self._follower.start()
         return [self]
@@ -431,7 +434,19 @@ class Detector:
                 self._hall.stop_run(self.run.number)
             self.run = self.run.wait()
             self._follower.join()
+            self._warn_of_sources(self.run)
         return [self]
+
+    def _warn_of_sources(self, run: Run) -> None:
+        """A source's verdicts can come `late_s` after a step, which is too long to wait in each."""
+        for name, rows in run.source_ledgers().items():
+            due = [row for row in rows if row.train_id in self._taken]
+            if missing := [row for row in due if row.outcome == "missing"]:
+                warnings.warn(
+                    f"{name} is missing in {len(missing)} of the scan's {len(due)} trains in run "
+                    f"{run.number}: {missing[0].reason}",
+                    stacklevel=1,
+                )
 
     def take_labels(self, kind: str, document: dict[str, Any]) -> None:
         """After `RE.subscribe(detector.take_labels)`, a scan's metadata `sample`, `proposal` and
@@ -497,6 +512,7 @@ class Detector:
                     raise self._ended
                 self._changed.wait()
             self._next = rows[-1].train_id + run.train_id_step
+            self._taken.update(row.train_id for row in rows)
         lost = [row for row in rows if row.outcome == "lost"]
         if lost and not self._allow_lost:
             raise Failed(f"train {lost[0].train_id} was lost: {lost[0].reason}")

@@ -1,8 +1,10 @@
 // How long a run waits for a source's trains while nodes fail, and what the program is told.
 
 #include "sim/jungfrau.h"
+#include "sim/process.h"
 #include "sim/programs.h"
 #include "sim/script.h"
+#include "supplier/supplier.h"
 
 namespace trainline::sim {
 namespace {
@@ -91,6 +93,20 @@ TEST_P(Sources, ACoordinatorThatWasPausedWaitsForAProgramThatStartedMeanwhile) {
 
 TEST_P(Sources, ACoordinatorThatWasDownWaitsForAProgramThatStartedMeanwhile) {
   expect_wait_for_stranger([&] { return crash(hall, control_node(0)); });
+}
+
+TEST_P(Sources, AProgramThatHasLeftIsNotCalledAbsentForTrainsThatItSkipped) {
+  const auto& track = start_track(8);
+  const TrainId unsaved = track.first + 2;
+  until_trigger(unsaved);
+  hall.wait(50ms);
+  cut(hall, kProgram, all(Role::storage), Way::both);
+  ASSERT_EQ(hand_in(hall, kProgram, unsaved), std::nullopt);
+  Process::acting = hall.machine(kProgram).process;
+  static_cast<Supplier&>(Process::acting->node()).leave();
+  until([&] { return track.all_decided(); });
+  const std::map<Reason, std::uint64_t> reasons{{Reason::not_sent, 2}, {Reason::sender_silent, 6}};
+  EXPECT_EQ(track.by_reason, reasons);
 }
 
 TEST_P(Sources, UnsentTrainsAreMissingThoughADiskIsSlow) {

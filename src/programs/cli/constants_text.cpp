@@ -102,8 +102,11 @@ std::string constants_table(const ConstantsReport& constants) {
 }
 
 std::string constants_text(const ConstantsReport& constants) {
+  const bool is_import = std::ranges::any_of(constants.parts, [&](const auto& it) {
+    return it.first.run == constants.dark_run && !it.first.file.empty();
+  });
   return fmt::format(
-      "of dark run {}{}; {}", raw(constants.dark_run),
+      "of {} {}{}; {}", is_import ? "the import in run" : "dark run", raw(constants.dark_run),
       constants.gain_crc == 0 ? "" : fmt::format(", with gains {:08x}", constants.gain_crc),
       constants.in_use ? "in use" : "not in use");
 }

@@ -9,6 +9,7 @@
 
 #include "catalog/end_cause.h"
 #include "catalog/exports.h"
+#include "catalog/unverified.h"
 #include "cli/constants_text.h"
 #include "cli/terminal.h"
 #include "client/runs/damage_report.h"
@@ -41,7 +42,7 @@ std::string processing_text(const RunSettings& settings) {
   if (settings.imported) return "imported constants";
   if (settings.dark) text += ", dark run";
   if (settings.needs_constants()) {
-    text += fmt::format(", from dark run {}", raw(settings.dark_run));
+    text += fmt::format(", with the constants of run {}", raw(settings.dark_run));
   }
   if (settings.keep == Keep::hits) text += ", hits only";
   if (settings.keep == Keep::spots) text += ", frames with spots";
@@ -67,8 +68,10 @@ std::vector<std::string> missing_lines(const Run& run) {
   }
   std::vector<std::string> lines;
   for (const auto& [count, modules] : by_count) {
-    lines.push_back(
-        fmt::format("{} in {}", modules_text(modules), count_text(count, "partial train")));
+    // The catalog does not know whether they were missing in the same trains.
+    const bool may_differ = modules.size() > 1 && count != run.tally.partial;
+    lines.push_back(fmt::format("{}{} in {}", modules_text(modules), may_differ ? ", each" : "",
+                                count_text(count, "partial train")));
   }
   return lines;
 }
@@ -149,6 +152,11 @@ std::vector<std::string> warnings(const RunSummary& summary) {
   std::vector<std::string> lines;
   if (std::string damage = damage_warning(run); !damage.empty()) lines.push_back(std::move(damage));
   if (const auto why = text_of(run.end_cause).sentence; !why.empty()) lines.emplace_back(why);
+  if (has_unverified_trains(run.settings)) {
+    lines.emplace_back(
+        "Its trains are unverified: with neither train IDs nor timestamps, a module that missed a "
+        "trigger may have gone unseen.");
+  }
   if (run.settings.dark && run.finished() && !run.has_constants()) {
     if (run.settings.imported) {
       lines.emplace_back("The import has not finished, so it gives no constants.");

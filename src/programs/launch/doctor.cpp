@@ -230,8 +230,13 @@ class Doctor {
 
   std::string redundancy() {
     const Tolerance aim = roster_of(config_).protection.aim;
-    std::string text = survival_in(config_, statuses()).text;
-    if (!config_.hall.redundancy) return text;
+    const HallSurvival survival = survival_in(config_, statuses());
+    if (!config_.hall.redundancy) return survival.text;
+    std::string text = survival.margin ? survival.text
+                                       : fmt::format(
+                                             "New runs will survive the loss of {}. Saved ones are "
+                                             "checked once the hall is up.",
+                                             aim.text());
     text += " " + protection_text(config_);
     if (aim.of == Domain::node && spans_machines()) {
       note(warning,

@@ -117,10 +117,7 @@ void measure_time(const DetectorConfig& detector, const std::map<unsigned, Evide
   check.time_quality = is_sure ? TimeQuality::measured : TimeQuality::doubtful;
 }
 
-}  // namespace
-
-StepCheck check_step(const DetectorConfig& detector,
-                     const std::map<unsigned, Evidence>& fragments) {
+StepCheck compare(const DetectorConfig& detector, const std::map<unsigned, Evidence>& fragments) {
   const std::vector<Camp> camps = camps_of(detector, fragments);
   const Camp* best = best_of(detector, camps);
   StepCheck check;
@@ -136,6 +133,27 @@ StepCheck check_step(const DetectorConfig& detector,
     }
   }
   check.is_after_jump = is_after_jump(fragments, check.good);
+  measure_time(detector, fragments, check);
+  return check;
+}
+
+}  // namespace
+
+StepCheck check_step(const DetectorConfig& detector, const std::map<unsigned, Evidence>& fragments,
+                     CheckedBy checked_by) {
+  const auto has_no_clock = [](const auto& it) { return !it.second.header.stamp; };
+  if (checked_by != CheckedBy::timestamps || !detector.trust_frame_counter ||
+      std::ranges::none_of(fragments, has_no_clock)) {
+    return compare(detector, fragments);
+  }
+  std::map<unsigned, Evidence> timed = fragments;
+  std::erase_if(timed, has_no_clock);
+  StepCheck check = timed.empty() ? StepCheck{} : compare(detector, timed);
+  for (const auto& [module, evidence] : fragments) {
+    if (timed.contains(module)) continue;
+    check.failures[module] = fmt::format(
+        "module {} no longer gives timestamps; a new run takes its trains as unverified", module);
+  }
   measure_time(detector, fragments, check);
   return check;
 }

@@ -31,7 +31,10 @@ struct StepCheck {
   bool is_after_jump = false;
 };
 
-// `fragments` are by module, and there is at least one.
-StepCheck check_step(const DetectorConfig& detector, const std::map<unsigned, Evidence>& fragments);
+// `fragments` are by module, and there is at least one. A run that says it is `checked_by`
+// timestamps does not call its trains unverified, so there a module with only a counter is not
+// good.
+StepCheck check_step(const DetectorConfig& detector, const std::map<unsigned, Evidence>& fragments,
+                     CheckedBy checked_by = CheckedBy::nothing);
 
 }  // namespace trainline

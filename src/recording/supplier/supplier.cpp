@@ -97,6 +97,7 @@ void Supplier::leave() {
   reception_.close();
   take_in();
   while (!held_.empty()) {
+    note_dropped(held_.begin()->first, Reason::sender_silent);
     release(held_.begin()->first,
             {TrainFate::Kind::unknown, "the source was closed before its verdict"});
   }
@@ -275,8 +276,7 @@ void Supplier::on_transfer_ended(NodeId node, const PieceKey& key, bool accepted
 }
 
 void Supplier::fill_in(Report& report) const {
-  if (reception_.is_closed()) return;
-  report.source = reception_.source().name;
+  if (!reception_.is_closed()) report.source = reception_.source().name;
   for (std::size_t quoted = 0; const auto& [train, reason] : dropped_) {
     if (report.trains.size() == kMostSpans || quoted++ == kMostQuoted) {
       report.trains.push_back({train, dropped_.rbegin()->first});  // Until it is their turn.

@@ -125,7 +125,8 @@ def test_trains_that_no_header_ties_to_a_trigger_are_unverified(rig, keys, has_s
     hall, run = detector.hall, detector.start_run()
     stored_after(detector, run, len(detector.sent_at) + 10)
 
-    assert run["unverified"] == unverified
+    summary = hall.cli("run", "show", run["run"]).one()
+    assert summary["unverified"] == ("unverified" in str(summary["warnings"])) == unverified
     rows = [row for row in detector.ledger(run) if row["outcome"] == "complete"]
     assert rows and all(row.get("unverified", False) == unverified for row in rows)
     folder = hall.folder / f"fetched-{run['run']}"

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/common_mode_limit.h"
 #include "base/panels.h"
 #include "catalog/constants_coverage.h"
 
@@ -72,6 +73,8 @@ RunSettings with_later_keys(RunSettings run, const Config& config) {
   if (then.ceiling) run.conversion.ceiling_adu = config.processing.conversion.ceiling_adu;
   then.gain_stages = then.gain_stages && now.gain_stages;
   then.ceiling = then.ceiling && now.ceiling;
+  if (run.processing != Processing::photons)
+    run.conversion = with_feasible_common_mode(run.conversion);
   return run;
 }
 

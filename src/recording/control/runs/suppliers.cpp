@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <optional>
 #include <ranges>
 #include <utility>
 
@@ -16,14 +17,18 @@ constexpr Duration kLongestSilence = 15s;
 constexpr Duration kHeardWithin = 2s;  // A program that is in reach, with the time to call again.
 constexpr Duration kClockMargin = 200ms;
 constexpr std::size_t kMostOrphans = 10'000;  // In one sweep of one track.
+constexpr std::size_t kMostDeparted = 256;
 
 }  // namespace
 
 void Suppliers::note(NodeId client, const Report& report) {
-  if (report.source.empty()) {
-    suppliers_.erase(client);
-  } else {
+  if (!report.source.empty()) {
     suppliers_.insert_or_assign(client, Supplier{report, host_.now(), listened_});
+  } else if (auto left = suppliers_.extract(client)) {
+    // Its last words explain the trains whose time has yet to run out.
+    Supplier& last = departed_.emplace_back(Supplier{report, host_.now(), listened_, true});
+    last.report.source = std::move(left.mapped().report.source);
+    if (departed_.size() > kMostDeparted) departed_.pop_front();
   }
 }
 
@@ -45,6 +50,9 @@ void Suppliers::listen(bool may_be_cut_off) {
   std::erase_if(suppliers_, [&](const auto& it) {
     return std::min(listened_ - it.second.listened, now - it.second.heard) > kLongestSilence;
   });
+  while (!departed_.empty() && now - departed_.front().heard > kMostLate + kLongestSilence) {
+    departed_.pop_front();
+  }
 }
 
 bool Suppliers::knows_them_best() const {
@@ -76,25 +84,32 @@ std::vector<Orphan> Suppliers::find_orphans(const Catalog& catalog, const Run& t
   WallTime all_heard = view_.hall_time();
   for (const Supplier* it : suppliers) all_heard = std::min(all_heard, time_of(it->heard));
   for (const WallTime began : gaps_ | std::views::values) all_heard = std::min(all_heard, began);
+  std::vector<const Supplier*> witnesses;
+  for (const Supplier& it : departed_) {
+    if (it.report.source == track.settings.source.value().name) witnesses.push_back(&it);
+  }
+  witnesses.insert(witnesses.end(), suppliers.begin(), suppliers.end());
 
   for (TrainId train = track.undecided;
        track.contains(train) && train <= run.newest_decided && orphans.size() < kMostOrphans;
        train = train + track.step()) {
     if (track.has_verdict(train)) continue;
-    const WallTime deadline =
-        latest_trigger(run, train).value() + track.settings.source.value().late;
+    const WallTime triggered = latest_trigger(run, train).value();
+    const WallTime deadline = triggered + track.settings.source.value().late;
     if (deadline + kClockMargin > all_heard) break;
-    Reason reason = Reason::sender_silent;
+    bool was_there = false;
     bool is_held = false;
-    for (const Supplier* supplier : suppliers) {
-      const bool was_there = time_of(supplier->heard - supplier->report.uptime) < deadline;
-      if (was_there && reason == Reason::sender_silent) reason = Reason::not_sent;
+    std::optional<Reason> dropped;
+    for (const Supplier* supplier : witnesses) {
+      was_there = was_there || (time_of(supplier->heard - supplier->report.uptime) < deadline &&
+                                time_of(supplier->heard) > triggered);
       for (const TrainSpan& span : supplier->report.trains) {
         if (train < span.first || train > span.last) continue;
-        is_held = is_held || span.dropped == Reason::none;
-        reason = span.dropped;
+        is_held = is_held || (span.dropped == Reason::none && !supplier->has_left);
+        dropped = span.dropped == Reason::none ? Reason::sender_silent : span.dropped;
       }
     }
+    Reason reason = dropped.value_or(was_there ? Reason::not_sent : Reason::sender_silent);
     if (reason == Reason::no_storage && !view_.full_storage().empty())
       reason = Reason::storage_full;
     if (!is_held) orphans.push_back({train, reason});

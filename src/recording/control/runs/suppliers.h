@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <string>
 #include <vector>
@@ -30,6 +31,7 @@ class Suppliers {
     Report report;
     Instant heard;
     Duration listened{};  // By then.
+    bool has_left = false;
   };
 
   [[nodiscard]] std::vector<const Supplier*> of(const Run& track) const;
@@ -43,6 +45,7 @@ class Suppliers {
   // When each gap in that time began, by `listened_`. Programs that started in one may be unknown.
   std::map<Duration, WallTime> gaps_;
   std::map<NodeId, Supplier> suppliers_;
+  std::deque<Supplier> departed_;  // Oldest first.
 };
 
 }  // namespace trainline
