@@ -1,8 +1,10 @@
+import math
 import os
 import threading
 import time
 import warnings
 from collections.abc import Iterable, Mapping
+from datetime import date, datetime
 from os import PathLike
 from typing import Any, Literal
 
@@ -151,11 +153,21 @@ class Hall:
         return Run._of(self._config, run) if run else None
 
     def runs(
-        self, *, sample: str | None = None, proposal: int | None = None, comment: str | None = None
+        self,
+        *,
+        sample: str | None = None,
+        proposal: int | None = None,
+        comment: str | None = None,
+        since: date | None = None,
+        until: date | None = None,
     ) -> list[Run]:
-        """Those with this sample and proposal, and whose comment contains `comment`."""
+        """Those whose sample fits the pattern `sample`, that have this proposal, whose comment
+        contains `comment`, and that began between two dates or datetimes, both included."""
         wanted = labels_of(sample, proposal, comment)
-        return [Run._of(self._config, run) for run in _core.runs(self._config) if wanted.match(run)]
+        first = -math.inf if since is None else _unix_time(since, datetime.min)
+        last = math.inf if until is None else _unix_time(until, datetime.max)
+        runs = (Run._of(self._config, run) for run in _core.runs(self._config) if wanted.match(run))
+        return [run for run in runs if first <= run.first_trigger_at <= last]
 
     def run(self, number: int) -> Run:
         return Run._of(self._config, _core.run(self._config, number))
@@ -215,3 +227,10 @@ def _plain_settings(saved: Settings) -> Settings:
         return _plain(value)
 
     return {device: {k: plain(v) for k, v in values.items()} for device, values in saved.items()}
+
+
+def _unix_time(when: date, edge: datetime) -> float:
+    """A day has the local time of day that `edge` has."""
+    if not isinstance(when, date):
+        raise Invalid(f"since and until are a date or a datetime, not {when!r}")
+    return (when if isinstance(when, datetime) else datetime.combine(when, edge.time())).timestamp()

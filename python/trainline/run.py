@@ -3,7 +3,7 @@ import os
 import threading
 import warnings
 from collections.abc import Generator, Iterable
-from dataclasses import dataclass, field
+from dataclasses import InitVar, dataclass, field
 from itertools import islice
 from os import PathLike
 from pathlib import Path
@@ -53,7 +53,7 @@ class _Helper(threading.Thread):
 class Run:
     """A run. `wait`, `refresh`, `fetch` and the end of `follow` bring its fields up to date."""
 
-    _config: _core.Config = field(repr=False, compare=False)
+    config: InitVar[_core.Config]  # No field, so that a list of runs makes a table.
     number: int
     first_train: int
     last_train: int | None = field(compare=False)  # None while it is open-ended.
@@ -69,6 +69,13 @@ class Run:
     comment: str | None = field(compare=False)
     pulses: tuple[int, ...] | None = field(repr=False)  # Their IDs, or None for full trains.
     cells: tuple[int, ...] | None = field(repr=False)
+    first_trigger_at: float = field(repr=False, compare=False)  # In Unix seconds.
+    hits: int = field(repr=False, compare=False)
+    stored_bytes: int = field(repr=False, compare=False)
+    unverified: bool = field(repr=False, compare=False)  # No header proves its trains' triggers.
+
+    def __post_init__(self, config: _core.Config) -> None:
+        self._config = config
 
     @classmethod
     def _of(cls, config: _core.Config, run: _core.Run) -> Self:
@@ -138,14 +145,20 @@ class Run:
         trains: tuple[int, int] | None = None,
         modules: Iterable[int] | None = None,
         as_photons: bool = False,
+        frames: bool = True,
     ) -> Path:
         """Gathers the trains that are saved so far, or with `follow` all until the run ends, for
-        `open_run` or `extra_data.RunDirectory`. `trains` are the first and the last ID."""
+        `open_run` or `extra_data.RunDirectory`. `trains` are the first and the last ID.
+        With `frames=False` it takes all but the frames and constants."""
         chosen = None if modules is None else sorted({int(module) for module in modules})
         if not all(0 <= module < 128 for module in chosen or ()):
             raise Invalid(f"{chosen} are not all numbers of modules")
+        if not frames and (chosen is not None or as_photons):
+            raise Invalid("frames=False goes with neither modules nor as_photons")
+        if chosen == []:
+            raise Invalid("choose at least one module, or frames=False")
         losses, notes = _core.fetch(
-            self._config, self.number, folder, follow, trains, chosen, as_photons
+            self._config, self.number, folder, follow, trains, chosen if frames else [], as_photons
         )
         for note in notes:
             warnings.warn(note, stacklevel=2)

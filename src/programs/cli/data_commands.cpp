@@ -37,7 +37,8 @@ FetchReport fetch_with_progress(const Config& config, RunId run, const fs::path&
   return Client(config, watcher).fetch(run, folder, options);
 }
 
-std::string fetch_text(RunId run, const fs::path& folder, const FetchReport& report) {
+std::string fetch_text(RunId run, const fs::path& folder, const FetchReport& report,
+                       bool without_frames) {
   std::string text = silence_text(report.silent);
   if (report.rebuilt_trains != 0) {
     text += fmt::format("Parity was used to rebuild parts of {}.\n",
@@ -54,11 +55,17 @@ std::string fetch_text(RunId run, const fs::path& folder, const FetchReport& rep
     text += fmt::format(
         "Run {} is still recording. Fetch it again for the rest, or use --follow.\n", raw(run));
   }
-  if (report.files.empty()) return text + fmt::format("Run {} has no saved trains.\n", raw(run));
-  text +=
-      fmt::format("Fetched run {}: {}, {} in {}, all checked, in {}\n", raw(run),
-                  count_text(report.trains, "train"), bytes_text(static_cast<double>(report.bytes)),
-                  count_text(report.files.size(), "file"), folder.string());
+  if (without_frames) {
+    text += fmt::format("Fetched run {} without its frames: {}, in {}\n", raw(run),
+                        count_text(report.trains, "saved train"), folder.string());
+  } else if (report.files.empty()) {
+    return text + fmt::format("Run {} has no saved trains.\n", raw(run));
+  } else {
+    text += fmt::format("Fetched run {}: {}, {} in {}, all checked, in {}\n", raw(run),
+                        count_text(report.trains, "train"),
+                        bytes_text(static_cast<double>(report.bytes)),
+                        count_text(report.files.size(), "file"), folder.string());
+  }
   for (const auto& [name, trains] : report.sources) {
     text += fmt::format("{} has {}.\n", name, count_text(trains, "train"));
   }
@@ -92,7 +99,7 @@ Exit fetch(const Invocation& invocation, RunId run, const fs::path& folder,
                      {"notes", report.notes},
                      {"problems", report.losses}});
   } else {
-    print_now(fetch_text(run, folder, report));
+    print_now(fetch_text(run, folder, report, options.modules == ModuleSet{}));
     for (const std::string& note : report.notes) print_now(note + "\n");
   }
   for (const std::string& loss : report.losses) complain(Exit::failed, "not recovered: " + loss);
@@ -217,6 +224,11 @@ void add_fetch(Commands& commands) {
           "--as", [options](const std::string& /*form*/) { options->as_photons = true; },
           "Store counts of photons, as a photons run does")
       ->check(CLI::IsMember({"photons"}));
+  command
+      .add_flag_callback(
+          "--no-frames", [options] { options->modules.emplace(); },
+          "Only the ledger, results, devices' values and further sources")
+      ->excludes("--modules", "--as");
 }
 
 void add_verify(Commands& commands) {

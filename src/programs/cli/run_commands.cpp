@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "cli/client_command.h"
+#include "cli/local_time.h"
 #include "cli/run_text.h"
 #include "cli/terminal.h"
 #include "client/client.h"
@@ -72,14 +73,26 @@ Exit stop(const Invocation& invocation) {
   return Exit::done;
 }
 
-Exit list(const Invocation& invocation, const SomeLabels& wanted) {
+struct Search {
+  SomeLabels labels;
+  WallTime since = WallTime::min();
+  WallTime before = WallTime::max();
+
+  [[nodiscard]] bool finds(const Run& run) const {
+    const WallTime started = run.settings.beat.trigger_of(run.first);
+    return labels.match(run.settings.labels) && since <= started && started < before;
+  }
+};
+
+Exit list(const Invocation& invocation, const Search& search) {
   ProgressBar bar;
   std::vector<RunSummary> runs = Client(invocation.config(), bar.watcher()).runs_with_tracks();
-  std::erase_if(runs, [&](const RunSummary& it) { return !wanted.match(it.run.settings.labels); });
+  const auto others =
+      std::erase_if(runs, [&](const RunSummary& it) { return !search.finds(it.run); });
   if (invocation.json) {
     for (const RunSummary& it : runs) print_json_line(run_json(it.run, it.tracks));
   } else {
-    print_now(runs.empty() && !wanted.empty() ? "No run has such labels.\n" : run_table(runs));
+    print_now(runs.empty() && others != 0 ? "No run fits that search.\n" : run_table(runs));
   }
   return Exit::done;
 }
@@ -220,15 +233,36 @@ void add_start(Commands& commands) {
   command.add_flag("--wait", options->wait, "Then wait for the run, as `run wait` does");
 }
 
+void add_list(Commands& commands) {
+  const auto search = std::make_shared<Search>();
+  CLI::App& command = add_client_command(
+      commands, "run list", "List the runs",
+      [search](const Invocation& invocation) { return list(invocation, *search); });
+  add_labels(command, search->labels, "Only those with this",
+             "Only those whose comment contains this");
+  const auto add_time = [&](const char* name, WallTime& limit, WallTime NamedTime::*edge,
+                            const char* help) {
+    const auto read = [name, &limit, edge](const std::string& text) {
+      const std::optional<NamedTime> time = parse_local_time(text);
+      if (!time)
+        throw CLI::ValidationError(name,
+                                   R"(give a local time, as 2027-01-05 or "2027-01-05 13:04")");
+      limit = *time.*edge;
+    };
+    command.add_option_function<std::string>(name, read, help)->type_name("TIME");
+  };
+  add_time("--since", search->since, &NamedTime::begin,
+           "Only those that began at this day or time, or later");
+  add_time("--until", search->before, &NamedTime::end,
+           "Only those that began at this day or time, or earlier");
+}
+
 const Registration kRunCommands([](Commands& commands) {
   commands.add_group("run", "Start, stop, list and delete runs");
   add_start(commands);
   add_client_command(commands, "run stop", "Stop the run that is recording", stop);
+  add_list(commands);
   const auto labels = std::make_shared<SomeLabels>();
-  add_labels(add_client_command(
-                 commands, "run list", "List the runs",
-                 [labels](const Invocation& invocation) { return list(invocation, *labels); }),
-             *labels, "Only those with this", "Only those whose comment contains this");
   add_labels(add_command_on_run(commands, "run edit", "Change a run's labels; \"\" removes one",
                                 [labels](const Invocation& invocation, RunId run) {
                                   return edit(invocation, run, *labels);

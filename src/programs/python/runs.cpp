@@ -4,6 +4,7 @@
 #include <pybind11/stl/filesystem.h>
 
 #include "catalog/trigger_time.h"
+#include "catalog/unverified.h"
 #include "client/client.h"
 #include "client/nodes/status.h"
 #include "client/runs/run_facts.h"
@@ -124,7 +125,9 @@ py::tuple fields(const RunSummary& summary) {
       processing_name(run.settings.processing), run.settings.dark,
       state_name(state_of(run, summary.tracks, std::chrono::system_clock::now())),
       run.tally.complete, run.tally.partial, run.tally.lost, run.step(), or_none(labels.sample),
-      or_none(labels.proposal), or_none(labels.comment), listed(&Pulse::id), listed(&Pulse::cell));
+      or_none(labels.proposal), or_none(labels.comment), listed(&Pulse::id), listed(&Pulse::cell),
+      to_seconds(run.settings.beat.trigger_of(run.first)), run.harvest.hits, run.stored_bytes,
+      has_unverified_trains(run.settings));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "catalog/run_labels.h"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
@@ -26,6 +27,16 @@ std::optional<std::string> fault_in_text(const char* name, const std::string& te
   return fmt::format("a run's {} must be text in UTF-8", name);
 }
 
+// Only * is special, since the names of samples have brackets, as in [Fe(bpy)3]2+.
+bool fits_pattern(const std::string& pattern, const std::string& text) {
+  std::string escaped;
+  for (const char letter : pattern) {
+    if (letter == '[' || letter == '?' || letter == '\\') escaped += '\\';
+    escaped += letter;
+  }
+  return fnmatch(escaped.c_str(), text.c_str(), FNM_CASEFOLD) == 0;
+}
+
 }  // namespace
 
 RunLabels SomeLabels::applied_to(const RunLabels& labels) const {
@@ -39,7 +50,7 @@ bool SomeLabels::match(const RunLabels& labels) const {
       !comment ||
       (comment->empty() ? labels.comment.empty()
                         : !std::ranges::search(labels.comment, *comment, {}, lower, lower).empty());
-  return has_comment && sample.value_or(labels.sample) == labels.sample &&
+  return has_comment && (!sample || fits_pattern(*sample, labels.sample)) &&
          proposal.value_or(labels.proposal) == labels.proposal;
 }
 

@@ -1,6 +1,9 @@
 """A run's sample, proposal and comment."""
 
+from datetime import datetime, timedelta
+
 import h5py
+import pandas
 import pytest
 import science
 from bluesky import RunEngine
@@ -99,3 +102,32 @@ def test_the_console_labels_a_run_and_edits_its_labels(rig, page):  # noqa: F811
     page.click("#labels button")
     expect(page.locator("#runs")).to_contain_text(f"{MARKUP} · clogged")
     assert labels(hall.cli("run", "show", 1).ok().one()) == (MARKUP, None, "clogged")
+
+
+def test_runs_are_found_by_pattern_and_date_and_fit_a_table(rig):
+    hall = science.start(rig, modules=1)
+    for sample in ("lysozyme", "Lysozyme 2", "[Fe(bpy)3]2+"):
+        science.record(hall, 11, "--sample", sample)
+    connection = trainline.connect(hall.cli.config)
+    table = pandas.DataFrame(connection.runs()).set_index("number")
+    assert list(table["complete"]) == [11] * 3 and (table["stored_bytes"] > 0).all()
+
+    def found(**wanted):
+        words = [f"--{key}={str(value).partition('.')[0]}" for key, value in wanted.items()]
+        listed = [it["run"] for it in hall.cli("run", "list", *words).ok().lines()]
+        assert listed == [run.number for run in connection.runs(**wanted)]
+        return listed
+
+    assert found(sample="lyso*") == [1, 2]
+    assert found(sample="LYSOZYME") == [1]
+    assert found(sample="[Fe(bpy)3]2+") == [3]
+    first, second, third = map(datetime.fromtimestamp, table["first_trigger_at"])
+    assert found(since=first.date(), until=third.date()) == [1, 2, 3]
+    assert (
+        found(since=third.date() + timedelta(1)) == found(until=first.date() - timedelta(1)) == []
+    )
+    assert found(
+        since=second.replace(microsecond=0), until=second.replace(microsecond=999_999)
+    ) == [2]
+    for wrong in ("yesterday", "2027-02-30", "2027-01-05 25:00", "9999-01-01"):
+        assert hall.cli("run", "list", "--since", wrong).code == 2

@@ -43,7 +43,7 @@ bool Descriptions::write(FetchContext& context, FetchReport& report) {
     }
     return has_ended_ = true;
   };
-  if (!settings.geometry) return end();
+  if (!settings.geometry || context.manifest.selection.modules.empty()) return end();
   Batch batch{.kind = Batch::Kind::crystallography, .files = std::vector<FileSum>{}};
   if (const auto listed = context.manifest.all(batch.kind); !listed.empty())
     batch = *listed.front();

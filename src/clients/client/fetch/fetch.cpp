@@ -22,9 +22,10 @@ using Batch = Manifest::Batch;
 
 // Of compressed frames between storage and the disk. One more train may come on top.
 constexpr std::int64_t kMostBytesHeld = std::int64_t{768} << 20;
-// So that the link stays busy while a range is surveyed or its files are fsynced.
+// So that the link stays busy while a range is surveyed or its files are fsynced. Each has a file
+// for each module.
 std::size_t most_open_batches(ModuleSet modules) {
-  return std::clamp<std::size_t>(96 / modules.size(), 6, 24);  // Each has a file for each module.
+  return std::clamp<std::size_t>(96 / std::max<std::size_t>(modules.size(), 1), 6, 24);
 }
 // How often a fetch that follows a run begins new files. Shorter times give more, smaller ones.
 constexpr Duration kFollowEvery = 1500ms;
@@ -99,6 +100,11 @@ class Fetch {
   [[nodiscard]] bool has_room_for_batch() const {
     return open_.size() < most_open_batches(context_.manifest.selection.modules);
   }
+  // A choice of no module is a fetch without frames.
+  [[nodiscard]] bool wants_constants() const {
+    return context_.session.run(context_.run).settings.needs_constants() &&
+           !context_.manifest.selection.modules.empty();
+  }
   [[nodiscard]] WallTime hall_time() const {
     return context_.session.hall_time().value_or(context_.session.host().wall());
   }
@@ -115,7 +121,7 @@ class Fetch {
     had_doubles_ = manifest.has_doubles();
     count_unnoted_given_up(manifest, run);
     frames_end_ = tables_end_ = joined_end_ = plan().begin();
-    if (run.settings.needs_constants() && !manifest.batches.contains({Batch::Kind::constants, 0})) {
+    if (wants_constants() && !manifest.batches.contains({Batch::Kind::constants, 0})) {
       context_.note({Batch::Kind::constants});
     }
     for (const Batch* batch : manifest.all(Batch::Kind::constants)) waiting_.push_back(*batch);
@@ -160,7 +166,7 @@ class Fetch {
     if (!losses.empty() && selection.as_photons) {
       throw ClientError(ClientError::Kind::failed, losses.front());
     }
-    if (!settings.needs_constants() || !losses.empty()) return true;
+    if (!wants_constants() || !losses.empty()) return true;
     if (!constants_.load(context_)) return false;
     if (!selection.as_photons) return true;
     for (const auto& [module, constants] : context_.constants) {

@@ -95,7 +95,6 @@ Manifest manifest_for(const Session& session, RunId id, const FetchOptions& opti
   Manifest::Selection& selection = manifest.selection;
   if (settings.needs_constants())
     manifest.dark_uid = session.catalog().find(settings.dark_run)->uid;
-  if (selection.modules.empty()) refuse("choose at least one module");
   if (const ModuleSet unknown = selection.modules - all; !unknown.empty()) {
     refuse("run {} has no {}; it has {}", raw(id), modules_text(unknown), modules_text(all));
   }

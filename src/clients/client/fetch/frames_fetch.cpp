@@ -164,8 +164,9 @@ void FramesFetch::open_files(LedgerBlock verdicts) {
   std::erase_if(saved_, [this](const Verdict& verdict) {
     return !verdict.saved() || verdict.train < batch().first || verdict.train > batch().last;
   });
-  if (saved_.empty()) return;
   const FetchContext& fetch = context();
+  if (fetch.manifest.selection.modules.empty()) report_.trains = std::exchange(saved_, {}).size();
+  if (saved_.empty()) return;
   for (const unsigned module : fetch.manifest.selection.modules.members()) {
     FileContents contents = contents_of(session_.catalog(), range_.run, saved_, module);
     contents.settings = fetch.settings();
