@@ -172,3 +172,7 @@ Signs use only two kinds of copy, [for the reader's sake](reading.md#signs-witho
 **No gain showed in a whole hall of full-size trains.** On a quiet Zen 3, 2a48821 took 1.59, 1.73 and 1.75 CPU-s per GB, and f3bd1d3 took 1.54, 1.58 and 1.66, in alternating runs of 8 s.
 Release 0.3.0 had taken 1.58 against 1.72 and 1.67, in runs of 16 s. Storage and control rose as much as the builders, so the shorter run may be the cause, but a loss has not been ruled out.
 Half of the peer's CPU is out of these kernels' reach. With AVX-512, pixels and packing take 0.5, and the kernel's sends and receives 0.35, before any disk or control node.
+
+## Later
+
+[Large frames are now planned by segments](codes-by-segment.md).

@@ -4,10 +4,30 @@
 #include <random>
 
 #include "harness.h"
+#include "processing/codec/blocks.h"
 #include "processing/codec/chunk_decoder.h"
 #include "processing/piece.h"
 
 namespace trainline::fuzz {
+
+namespace {
+
+constexpr std::size_t kTwoSegments = kSegmentBytes + 5000;
+
+// One pixel in each so many is not zero.
+std::string chunk_of_two_segments(unsigned first_apart, unsigned second_apart, std::int16_t value) {
+  std::minstd_rand random(1);
+  std::vector<std::int16_t> frame(kTwoSegments);
+  for (std::size_t i = 0; i < frame.size(); ++i) {
+    if (random() % (i < kSegmentBytes ? first_apart : second_apart) == 0) frame[i] = value;
+  }
+  std::string chunk(max_chunk_bytes(kTwoSegments) + ChunkEncoder::slack_bytes(kTwoSegments), 0);
+  chunk.resize(ChunkEncoder().encode(std::as_bytes(std::span(frame)), {},
+                                     std::as_writable_bytes(std::span(chunk))));
+  return chunk;
+}
+
+}  // namespace
 
 std::vector<std::string> seeds() {
   const Bytes piece = sample_piece();
@@ -24,6 +44,8 @@ std::vector<std::string> seeds() {
     for (auto& pixel : noise) pixel = static_cast<std::int16_t>(random() % width - width / 2);
     chunks.emplace_back(reinterpret_cast<const char*>(noise.data()), 2 * noise.size());
   }
+  chunks.push_back(chunk_of_two_segments(500, 3, -1));
+  chunks.push_back(chunk_of_two_segments(3, 500, 1));
   return chunks;
 }
 
@@ -31,8 +53,9 @@ void run(std::string_view input) {
   const auto bytes = std::as_bytes(std::span(input));
   std::vector<std::uint16_t> pixels(32);
   decode_chunk(bytes, pixels);
-  ChunkDecoder decoder;
-  for (const std::size_t count : {32, 1500}) {
+  ChunkDecoder decoder(simd_paths()[input.size() % simd_paths().size()]);
+  for (const std::size_t count : {std::size_t{32}, std::size_t{1500}, kTwoSegments}) {
+    if (count == kTwoSegments && !input.starts_with("\x78\x01")) break;  // Its room takes time.
     decoder.decode({&bytes, 1}, count, [](std::size_t /*index*/, Planes /*planes*/) {});
   }
 

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
+#include "processing/codec/blocks.h"
 #include "processing/codec/chunk_decoder.h"
-#include "processing/codec/frame_splitter.h"
 #include "samples.h"
 
 namespace trainline {
@@ -55,14 +55,9 @@ Pixels random_frame(std::size_t count, std::mt19937& random) {
 // The first pixel of each stretch of 16 that the quick sample of an encoder's second frame sees.
 std::vector<std::size_t> sampled_stretches(std::size_t count) {
   std::vector<std::size_t> firsts;
-  Pixels frame(count);
-  const FrameSplitter splitter(kPortableKernels, std::as_bytes(std::span(frame)), {}, nullptr);
-  for (std::size_t first = 0; first < count; first += 16) {
-    frame[first] = 1;
-    if (FrameSplitter::Samples(splitter, Sample::kQuickSize, 1).low().count(1) != 0)
-      firsts.push_back(first);
-    frame[first] = 0;
-  }
+  const Sample::Places places(count, Sample::kQuickSize, 1);
+  while (firsts.size() < Sample::kQuickSize / Sample::kStretch)
+    firsts.push_back(places[firsts.size()]);
   return firsts;
 }
 
@@ -176,6 +171,56 @@ TEST_P(Chunks, TheFastDecoderNeedsNoLibraryForAnyOfThem) {
     EXPECT_TRUE(decode_all(decoder, chunks, size) == frames) << size << " pixels";
   }
   EXPECT_EQ(decoder.foreign_chunks(), 0);
+}
+
+// Mostly zeros, as the photon counts of a weak pulse are.
+Pixels sparse_counts(std::size_t count, double mean, std::mt19937& random) {
+  std::poisson_distribution<std::uint16_t> photons(mean);
+  Pixels pixels(count);
+  for (std::uint16_t& pixel : pixels) pixel = photons(random);
+  return pixels;
+}
+
+TEST_P(Chunks, SegmentsOfAnyKindsFollowEachOtherAndNeedNoLibrary) {
+  std::mt19937 random(4);
+  std::vector<Pixels> parts;
+  for (int i = 0; i < 24; ++i) parts.push_back(random_frame(kSegmentBytes, random));
+  for (const double mean : {1e-5, 0.003, 0.02, 2.0})
+    parts.push_back(sparse_counts(kSegmentBytes, mean, random));
+  parts.emplace_back(kSegmentBytes, UINT16_MAX);
+  ChunkEncoder portable(SimdPath::portable);
+  ChunkDecoder decoder(GetParam());
+  for (const std::size_t rest : {0, 1, 17, 5000, 20000}) {
+    for (int round = 0; round < 8; ++round) {
+      Pixels frame = uniform_pixels(round / 4 * kSegmentBytes, 2);  // The planes then take turns.
+      for (std::size_t part = random(); frame.size() <= 5 * kSegmentBytes;
+           part += random() % 3 * random()) {
+        const Pixels& next = parts[part % parts.size()];
+        frame.insert(frame.end(), next.begin(), next.end());
+      }
+      frame.resize(5 * kSegmentBytes + rest);
+      const Pixels offsets = uniform_pixels(round % 2 * frame.size(), 1);
+      const std::vector<std::byte> chunk = encode(encoder_, frame, offsets);
+      ASSERT_TRUE(chunk == encode(portable, frame, offsets));
+      ASSERT_TRUE(decode_all(decoder, {chunk}, frame.size()) == std::vector(1, frame));
+    }
+  }
+  EXPECT_EQ(decoder.foreign_chunks(), 0);
+}
+
+TEST_P(Chunks, AFrameIsAboutAsSmallAsItsSegmentsAreAlone) {
+  std::mt19937 random(5);
+  Pixels frame;
+  std::size_t alone = 0;
+  for (const double mean : {0.01, 1.0, 1.0, 30.0, 100.0, 1.0}) {
+    const Pixels part = sparse_counts(kSegmentBytes, mean, random);
+    ChunkEncoder fresh(GetParam());
+    alone += encode(fresh, part).size();
+    frame.insert(frame.end(), part.begin(), part.end());
+  }
+  EXPECT_LT(encode(encoder_, frame).size(), 1.01 * alone);
+  EXPECT_GT(ratio(sparse_counts(4 * kSegmentBytes, 0.01, random)), 80);
+  EXPECT_GT(ratio(Pixels(8 * kSegmentBytes)), 500);
 }
 
 TEST_P(Chunks, TheFastDecoderTakesZlibsChunksAndRefusesDamage) {

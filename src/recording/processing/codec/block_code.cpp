@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 namespace trainline {
 namespace {
@@ -59,7 +60,7 @@ std::optional<Huffman::Lengths> read_lengths(BitReader& in) {
 }  // namespace
 
 const std::shared_ptr<const BlockCode>& BlockCode::fixed() {
-  static const auto kFixed = std::make_shared<const BlockCode>(fixed_code_lengths(), Kind::runs);
+  static const auto kFixed = std::make_shared<const BlockCode>(fixed_code_lengths(), Kind::fixed);
   return kFixed;
 }
 
@@ -70,7 +71,10 @@ std::shared_ptr<const BlockCode> BlockCode::read(BitReader& in) {
   // A code of literals may name copies too, but only as its rarest symbols.
   const bool of_signs =
       (*lengths)[0x00] + (*lengths)[0xFF] == 3 && (*lengths)[kEndOfBlock + 1] == 3;
-  auto code = std::make_shared<BlockCode>(*lengths, of_signs ? Kind::signs : Kind::literals);
+  const bool of_runs = (*lengths)[kLongestCopySymbol] != 0;
+  auto code = std::make_shared<BlockCode>(*lengths, of_signs  ? Kind::signs
+                                                    : of_runs ? Kind::runs
+                                                              : Kind::literals);
   code->header_bits_ = in.position - header.position;
   while (header.position < in.position) {
     code->header_.push_back(
@@ -94,14 +98,24 @@ bool BlockCode::skip_own_header(BitReader& in) const {
 BlockCode::BlockCode(const Huffman::Lengths& lengths, Kind kind)
     : kind_(kind), lengths_(lengths), long_symbols_(1) {
   const Huffman code(lengths);
+  // The table doubles with each length, which repeats the shorter codes.
+  std::array<std::uint16_t, kLongestCode + 1> first_of_length;  // NOLINT(*-member-init)
+  std::array<std::uint16_t, kAlphabet> next_alike{};
+  first_of_length.fill(kAlphabet);
+  for (std::uint16_t value = 0; value < kAlphabet; ++value) {
+    next_alike[value] = std::exchange(first_of_length[lengths[value]], value);
+  }
+  for (std::uint16_t length = 1; length <= kLiteralBits; ++length) {
+    const std::size_t half = 1U << (length - 1U);
+    std::copy_n(symbols_.begin(), half, symbols_.begin() + half);
+    for (auto value = first_of_length[length]; value != kAlphabet; value = next_alike[value]) {
+      symbols_[code[value].value] = {length, value};
+    }
+  }
   for (std::uint16_t value = 0; value < kAlphabet; ++value) {
     const auto [bits, count] = code[value];
-    if (count == 0) continue;
+    if (count <= kLiteralBits) continue;
     const Symbol symbol{static_cast<std::uint16_t>(count), value};
-    if (count <= kLiteralBits) {
-      for (auto at = bits; at < symbols_.size(); at += 1U << count) symbols_[at] = symbol;
-      continue;
-    }
     Symbol& start = symbols_[bits % symbols_.size()];
     if (start.value == 0) {
       start.value = long_symbols_.size();
@@ -111,21 +125,25 @@ BlockCode::BlockCode(const Huffman::Lengths& lengths, Kind kind)
       long_symbols_[start.value][at] = symbol;
     }
   }
-  if (kind == Kind::literals) group_literals();
+  if (kind == Kind::literals) group_literals(code);
   if (kind != Kind::signs) return;
   for (unsigned at = 0; at < groups_.size(); ++at)
     groups_[at] = group_of_signs(at / 4, at % 4, kSignBits);
 }
 
-void BlockCode::group_literals() {
-  const auto is_literal = [](Symbol it) { return it.bits != 0 && it.value < kEndOfBlock; };
-  for (unsigned bits = 0; bits < groups_.size(); ++bits) {
-    const Symbol first = symbols_[bits];
-    if (!is_literal(first)) continue;
-    const Symbol second = symbols_[bits >> first.bits];
-    const bool both = is_literal(second) && first.bits + second.bits <= int{kLiteralBits};
-    groups_[bits] =
-        Group(first.bits + (both ? second.bits : 0), both ? 2 : 1, first.value, second.value);
+// One first literal at a time, which keeps the branches predictable.
+void BlockCode::group_literals(const Huffman& code) {
+  for (unsigned first = 0; first < kEndOfBlock; ++first) {
+    const auto [bits, count] = code[first];
+    if (count == 0 || count > kLiteralBits) continue;
+    const unsigned left = kLiteralBits - count;
+    for (unsigned later = 0; later < 1U << left; ++later) {
+      const Symbol second = symbols_[later];
+      const unsigned both =
+          (second.bits - 1U < left ? 1 : 0) & (second.value < kEndOfBlock ? 1 : 0);
+      groups_[bits | later << count] =
+          Group(count + both * second.bits, 1 + both, first, second.value);
+    }
   }
 }
 

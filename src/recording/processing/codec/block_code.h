@@ -49,7 +49,7 @@ inline constexpr auto kSignBytes = [] {
 // The tables that decode one deflate block, if it is of a kind that ChunkEncoder writes.
 class BlockCode {
  public:
-  enum class Kind : std::uint8_t { literals, signs, runs };
+  enum class Kind : std::uint8_t { literals, signs, runs, fixed };
   static constexpr unsigned kLiteralBits = 12;
   static constexpr unsigned kSignBits = 10;
 
@@ -95,7 +95,7 @@ class BlockCode {
   [[nodiscard]] Group group_of_signs(unsigned bits, unsigned last_two, unsigned most_bits) const;
 
  private:
-  void group_literals();
+  void group_literals(const Huffman& code);
 
   Kind kind_;
   Huffman::Lengths lengths_;

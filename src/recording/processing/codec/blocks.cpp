@@ -1,7 +1,5 @@
 #include "processing/codec/blocks.h"
 
-#include <emmintrin.h>
-
 #include <algorithm>
 #include <bit>
 
@@ -10,61 +8,80 @@
 namespace trainline {
 namespace {
 
-constexpr std::size_t kLargestStoredBlock = 65535;
-constexpr std::size_t kStoredBlockHeader = 5;
 constexpr unsigned kShortestCopy = 3;
 constexpr unsigned kLongestCopy = 258;
 
 // The symbol for a copy's length and its extra bits (RFC 1951, 3.2.5).
 Bits copy_length(const Huffman& code, unsigned length) {
-  if (length == kLongestCopy) return code[285];
+  if (length == kLongestCopy) return code[kLongestCopySymbol];
   const unsigned excess = length - kShortestCopy;
   const unsigned extra = std::max<int>(std::bit_width(excess), 3) - 3;
   return code[kEndOfBlock + 1 + 4 * extra + (excess >> extra)] +
          Bits{excess % (1U << extra), extra};
 }
 
-// Deflate's fixed code, with the bits for each number of repeats of the previous byte.
+// A code, with the bits for each number of repeats of the previous byte.
 struct RunCode {
-  Huffman code{fixed_code_lengths()};
-  std::array<Bits, kLongestCopy + 1> repeats;
+  Huffman code;
+  std::array<Bits, kLongestCopy + 1> repeats;                     // Empty for too few.
+  std::array<std::array<Bits, kShortestCopy + 1>, 256> literals;  // Each byte, so many times.
+  Bits four_longest;
 
-  RunCode() {
-    constexpr Bits kDistanceOne{0, 5};
+  RunCode(const Huffman& given, Bits distance_one) : code(given) {
     for (unsigned length = kShortestCopy; length <= kLongestCopy; ++length) {
-      repeats[length] = copy_length(code, length) + kDistanceOne;
+      repeats[length] = copy_length(code, length) + distance_one;
     }
+    for (unsigned byte = 0; byte < literals.size(); ++byte) {
+      for (unsigned times = 1; times <= kShortestCopy; ++times) {
+        literals[byte][times] = literals[byte][times - 1] + code[byte];
+      }
+    }
+    for (int i = 0; i < 4; ++i) four_longest = four_longest + repeats[kLongestCopy];
   }
 
+  // Without a branch for the short runs, whose lengths cannot be predicted.
   [[gnu::always_inline]] void put(BitWriter& out, std::uint8_t value, std::size_t length) const {
-    out.put(code[value]);
     std::size_t left = length - 1;
-    while (left >= kShortestCopy) {
-      const std::size_t copied = std::min<std::size_t>(left, kLongestCopy);
-      out.put(repeats[copied]);
-      left -= copied;
+    if (left <= kLongestCopy) [[likely]] {
+      return out.put(literals[value][left < kShortestCopy ? length : 1] + repeats[left]);
     }
-    for (; left > 0; --left) out.put(code[value]);
+    out.put(literals[value][1]);
+    for (; left >= 4 * kLongestCopy; left -= 4 * kLongestCopy) out.put(four_longest);
+    for (; left > kLongestCopy; left -= kLongestCopy) out.put(repeats[kLongestCopy]);
+    out.put(literals[value][left < kShortestCopy ? left : 0] + repeats[left]);
+  }
+
+  // With the end of the block.
+  void put_all(BitWriter& writer, Plane plane, const Kernels& kernels) const {
+    BitWriter out = writer;
+    constexpr std::size_t kAtOnce = 4096;
+    std::array<std::uint16_t, kAtOnce + kChangesAtOnce>
+        changes;  // NOLINT(*-member-init): only what is filled is read.
+    std::size_t start = 0;
+    for (std::size_t first = 0; first + 1 < plane.size(); first += kAtOnce) {
+      const Plane part = plane.subspan(first, std::min(kAtOnce + 1, plane.size() - first));
+      const std::size_t count = kernels.list_changes(part, changes.data());
+      for (const std::size_t at : std::span(changes).first(count)) {
+        put(out, plane[start], first + at - start);
+        start = first + at;
+      }
+    }
+    put(out, plane[start], plane.size() - start);
+    out.put(code[kEndOfBlock]);
+    writer = out;
   }
 };
 
-// Bit i says that byte `first + i` differs from the one before it.
-std::uint64_t changes_from(Plane plane, std::size_t first) {
-  std::uint64_t changes = 0;
-  if (first + 64 > plane.size()) {
-    for (std::size_t at = first; at < plane.size(); ++at) {
-      changes |= static_cast<std::uint64_t>(plane[at] != plane[at - 1]) << (at - first);
-    }
-    return changes;
-  }
-  const auto sixteen = [plane](std::size_t at) {
-    return _mm_loadu_si128(reinterpret_cast<const __m128i*>(&plane[at]));
-  };
-  for (std::size_t i = 0; i < 64; i += 16) {
-    const int same = _mm_movemask_epi8(_mm_cmpeq_epi8(sixteen(first + i), sixteen(first + i - 1)));
-    changes |= static_cast<std::uint64_t>(same) << i;
-  }
-  return ~changes;
+// Fitted to sparse photon counts, and to the high bytes of dim frames.
+Huffman code_for_runs_of_signs() {
+  std::array<std::uint32_t, kLongestCopySymbol + 1> weights{};
+  std::fill(weights.begin(), &weights[kEndOfBlock + 1], 1);
+  std::fill(&weights[kEndOfBlock + 1], weights.end(), 160);
+  std::ranges::copy(std::array{4000, 2000, 300, 100, 50, 50}, weights.begin());
+  weights[0xFE] = 50;
+  weights[0xFF] = 1000;
+  weights[kLongestCopySymbol] = 4000;
+  return Huffman(Huffman::lengths_for(weights, SymbolTable::kLongest));
 }
 
 // One code in which the commoner sign takes 1 bit and the other 2. Literals alone would leave a
@@ -122,37 +139,19 @@ class SignCode {
 
 }  // namespace
 
-std::size_t stored_bytes(std::size_t plane_bytes) {
-  return plane_bytes + (plane_bytes / kLargestStoredBlock + 1) * kStoredBlockHeader + 1;
-}
-
-void put_stored(BitWriter& out, Plane plane, bool last) {
-  while (!plane.empty()) {
-    const std::size_t size = std::min(plane.size(), kLargestStoredBlock);
-    out.put({last && size == plane.size(), 3});
-    out.pad_to_byte();
-    out.put(Bits{size, 16} + Bits{size ^ 0xFFFFU, 16});
-    out.next = std::copy_n(plane.data(), size, out.next);
-    plane = plane.subspan(size);
-  }
-}
-
-void put_runs(BitWriter& writer, Plane plane, bool last) {
-  static const RunCode kRuns;
+void put_runs(BitWriter& out, Plane plane, bool last, const Kernels& kernels) {
+  static const RunCode kRuns(Huffman(fixed_code_lengths()), {0, 5});
   constexpr Bits kFixedBlock{1, 2};
-  BitWriter out = writer;
   out.put(Bits{last, 1} + kFixedBlock);
-  std::size_t start = 0;
-  for (std::size_t first = 1; first < plane.size(); first += 64) {
-    for (auto changes = changes_from(plane, first); changes != 0; changes &= changes - 1) {
-      const std::size_t end = first + std::countr_zero(changes);
-      kRuns.put(out, plane[start], end - start);
-      start = end;
-    }
-  }
-  kRuns.put(out, plane[start], plane.size() - start);
-  out.put(kRuns.code[kEndOfBlock]);
-  writer = out;
+  kRuns.put_all(out, plane, kernels);
+}
+
+void put_runs_of_signs(BitWriter& out, Plane plane, bool last, const Kernels& kernels) {
+  static const RunCode kRuns(code_for_runs_of_signs(), {0, 1});
+  static const BlockHeader kHeader(kRuns.code);
+  out.put({last, 1});
+  kHeader.write(out);
+  kRuns.put_all(out, plane, kernels);
 }
 
 void put_signs(BitWriter& out, Plane plane, bool last, std::uint8_t commoner,

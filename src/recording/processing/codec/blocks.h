@@ -12,12 +12,13 @@ namespace trainline {
 // Each is right for any bytes, and differs only in size and speed. `last` ends the stream.
 using Plane = std::span<const std::uint8_t>;
 
-// As it is. It adds at most this many bytes to the stream, counting a byte that was begun.
-std::size_t stored_bytes(std::size_t plane_bytes);
-void put_stored(BitWriter& out, Plane plane, bool last);
+// A block ends only where a segment of its plane does. ChunkDecoder's speed relies on that.
+inline constexpr std::size_t kSegmentBytes = 64 << 10;
 
 // For a plane that is nearly all one value.
-void put_runs(BitWriter& out, Plane plane, bool last);
+void put_runs(BitWriter& out, Plane plane, bool last, const Kernels& kernels);
+// The same, at as little as half the size if that value is 0x00 or 0xFF.
+void put_runs_of_signs(BitWriter& out, Plane plane, bool last, const Kernels& kernels);
 
 // For the high bytes of noise around zero, which are nearly all 0x00 or 0xFF, at about 1.4 bits
 // each. `commoner` is one of those two.

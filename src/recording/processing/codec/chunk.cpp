@@ -3,18 +3,23 @@
 #include <isa-l/igzip_lib.h>
 
 #include <algorithm>
-#include <optional>
 
 #include "base/bytes.h"
 #include "processing/codec/blocks.h"
 #include "processing/codec/chunk_decoder.h"
 #include "processing/codec/frame_splitter.h"
+#include "processing/codec/plane_writer.h"
 
 namespace trainline {
 namespace {
 
 constexpr Bits kZlibHeader{0x0178, 16};
 constexpr std::size_t kZlibWrapperBytes = 2 + 4;
+// The most that a byte's code may take. Storing saves more time where the planes can take turns.
+constexpr unsigned kMostMillibits = 7800, kMostMillibitsInTurns = 7700;
+static_assert(kSegmentBytes % Tile::kMostPixels == 0);
+constexpr unsigned kStretchesPerTile =
+    Sample::kQuickSize / Sample::kStretch / (kSegmentBytes / Tile::kMostPixels);
 
 std::uint8_t* scratch_planes(std::size_t size) {
   thread_local Bytes planes;
@@ -22,31 +27,131 @@ std::uint8_t* scratch_planes(std::size_t size) {
   return reinterpret_cast<std::uint8_t*>(planes.data());
 }
 
-// Writes `plane` as planned, or stored if that is no larger: a plan rests only on a sample.
-// What `frame` has yet to split is the rest of this plane.
-void put_plane(BitWriter& out, const Plan& plan, FrameSplitter& frame, Plane plane, bool last,
-               const Kernels& kernels) {
-  const BitWriter start = out;
-  if (plan.method == Plan::Method::literals) {
-    const auto& [by_quads, code, header, table] = *plan.literals;
-    out.put({last, 1});
-    header.write(out);
-    if (frame.finished()) kernels.put_symbols(out, table, plane, {});
-    while (!frame.finished()) {
-      const Plane tile = frame.split_tile();
-      kernels.put_symbols(out, table, tile, frame.ahead());
-    }
-    out.put(code[kEndOfBlock]);
-  }
-  while (!frame.finished()) frame.split_tile();
-  if (plan.method == Plan::Method::runs) put_runs(out, plane, last);
-  if (plan.method == Plan::Method::signs) put_signs(out, plane, last, plan.commoner_sign, kernels);
-  if (plan.method == Plan::Method::stored ||
-      static_cast<std::size_t>(out.next - start.next) >= plane.size()) {
-    out = start;
-    put_stored(out, plane, last);
-  }
+// It ends on a whole byte.
+void put_empty_block(BitWriter& out) {
+  out.put({0, 3});
+  out.pad_to_byte();
+  out.put({0xFFFF0000, 32});
 }
+
+// `peek(first, to)` copies a stretch of the segment's bytes.
+template <class Peek>
+Plan plan_segment(Planner& planner, std::size_t bytes, unsigned most_millibits, std::size_t turn,
+                  Peek peek) {
+  std::array<std::uint8_t, Sample::kFullSize> quick, full;  // NOLINT(*-member-init)
+  const auto take = [&](std::span<std::uint8_t> room) {
+    const std::size_t stretches = std::min(room.size(), bytes) / Sample::kStretch;
+    const std::span sample = room.first(stretches * Sample::kStretch);
+    if (sample.empty()) return Sample(sample);
+    const Sample::Places places(bytes, sample.size(), turn);
+    for (std::size_t n = 0; n < stretches; ++n) peek(places[n], &sample[n * Sample::kStretch]);
+    return Sample(sample);
+  };
+  const std::size_t quick_size = std::clamp<std::size_t>(bytes / 32, 128, Sample::kQuickSize);
+  return planner.plan(take(std::span(quick).first(quick_size)), bytes, most_millibits,
+                      [&] { return take(full); });
+}
+
+// One frame on its way into a chunk.
+class FrameEncoding {
+ public:
+  FrameEncoding(const Kernels& kernels, std::span<const std::byte> frame,
+                std::span<const std::uint16_t> offsets, std::size_t turn, Planner& low_planner,
+                Planner& high_planner)
+      : kernels_(kernels),
+        frame_(frame),
+        offsets_(offsets),
+        pixels_(frame.size() / 2),
+        turn_(turn),
+        low_planner_(low_planner),
+        high_planner_(high_planner),
+        planes_(scratch_planes(frame.size())),
+        splitter_(kernels, frame, offsets, planes_) {}
+
+  // Storing low bytes takes only memory traffic, and coding high ones none. So then the two take
+  // turns, and the high bytes' blocks wait aside.
+  void write(BitWriter& stream) {
+    const Plan first_plan = plan_low(0);
+    const bool takes_turns = pixels_ > kSegmentBytes && first_plan.method == Plan::Method::stored;
+    thread_local Bytes aside;
+    if (const std::size_t room = stored_bytes(pixels_) + ChunkEncoder::slack_bytes(pixels_);
+        takes_turns && aside.size() < room) {
+      aside = Bytes::allocate(room);
+    }
+    auto* const aside_begin = reinterpret_cast<std::uint8_t*>(aside.data());
+    BitWriter high_stream{aside_begin};
+    PlaneWriter low(stream, kernels_), early_high(high_stream, kernels_);
+    for (std::size_t first = 0; first < pixels_; first += kSegmentBytes) {
+      low.follow(first == 0 ? first_plan : plan_low(first));
+      put_low(low, first);
+      if (takes_turns) put_high(early_high, first, splitter_.ahead(kSegmentBytes));
+    }
+    if (!low.finish(false)) store_low(stream);
+    if (takes_turns) {
+      finish_high(early_high, high_stream);
+      if (stream.pending.count != 0) put_empty_block(stream);
+      stream = {std::copy(aside_begin, high_stream.next, stream.next), high_stream.pending};
+    } else {
+      PlaneWriter high(stream, kernels_);
+      for (std::size_t first = 0; first < pixels_; first += kSegmentBytes)
+        put_high(high, first, {});
+      finish_high(high, stream);
+    }
+    stream.pad_to_byte();
+    stream.put({__builtin_bswap32(splitter_.adler32()), 32});
+  }
+
+ private:
+  [[nodiscard]] std::size_t size_of_segment(std::size_t first) const {
+    return std::min(kSegmentBytes, pixels_ - first);
+  }
+
+  Plan plan_low(std::size_t first) {
+    const unsigned most = pixels_ > kSegmentBytes ? kMostMillibitsInTurns : kMostMillibits;
+    return plan_segment(
+        low_planner_, size_of_segment(first), most, turn_,
+        [&](std::size_t at, std::uint8_t* to) { splitter_.peek_low(first + at, to); });
+  }
+
+  void put_low(PlaneWriter& low, std::size_t first) {
+    const Sample::Places next_sample(kSegmentBytes, Sample::kQuickSize, turn_);
+    for (std::size_t done = 0, stretch = 0; done < size_of_segment(first);) {
+      for (unsigned i = 0; i < kStretchesPerTile && first + 2 * kSegmentBytes <= pixels_; ++i) {
+        splitter_.prefetch_pixel(first + kSegmentBytes + next_sample[stretch++]);
+      }
+      const Plane tile = splitter_.split_tile(low.reads_later());
+      low.put(tile, splitter_.ahead(Tile::kMostPixels));
+      done += tile.size();
+    }
+  }
+
+  void store_low(BitWriter& stream) const {
+    FrameSplitter again(kernels_, frame_, offsets_, planes_);
+    for (std::size_t done = 0; done < pixels_;) done += again.split_tile(true).size();
+    put_stored(stream, again.low(), false);
+  }
+
+  void put_high(PlaneWriter& high, std::size_t first, const Tile& ahead) {
+    const Plane segment = splitter_.high().subspan(first, size_of_segment(first));
+    high.follow(plan_segment(high_planner_, segment.size(), kMostMillibits, turn_,
+                             [&](std::size_t at, std::uint8_t* to) {
+                               std::copy_n(&segment[at], Sample::kStretch, to);
+                             }));
+    high.put(segment, ahead);
+  }
+
+  void finish_high(PlaneWriter& high, BitWriter& stream) const {
+    if (!high.finish(true)) put_stored(stream, splitter_.high(), true);
+  }
+
+  const Kernels& kernels_;
+  std::span<const std::byte> frame_;
+  std::span<const std::uint16_t> offsets_;
+  std::size_t pixels_, turn_;
+  Planner &low_planner_, &high_planner_;
+  std::uint8_t* planes_;
+  FrameSplitter splitter_;
+};
 
 }  // namespace
 
@@ -55,7 +160,7 @@ std::size_t max_chunk_bytes(std::size_t pixels) {
 }
 
 std::size_t ChunkEncoder::slack_bytes(std::size_t pixels) {
-  // No method spends more than two bytes on a byte.
+  // No method spends more than 15 bits on a byte, which leaves a whole segment room for its header.
   return pixels + BlockHeader::kMostBytes + BitWriter::kOverrunBytes;
 }
 
@@ -64,24 +169,10 @@ std::size_t ChunkEncoder::encode(std::span<const std::byte> frame,
   const std::size_t pixels = frame.size() / 2;
   check(pixels > 0 && (offsets.empty() || offsets.size() == pixels), "each pixel has an offset");
   check(out.size() >= max_chunk_bytes(pixels) + slack_bytes(pixels), "a chunk has room");
-  FrameSplitter splitter(*kernels_, frame, offsets, scratch_planes(frame.size()));
-  const FrameSplitter::Samples quick(
-      splitter, std::clamp<std::size_t>(pixels / 32, 128, Sample::kQuickSize), frames_);
-  std::optional<FrameSplitter::Samples> full;
-  const auto take_full = [&]() -> const FrameSplitter::Samples& {
-    return full ? *full : full.emplace(splitter, Sample::kFullSize, frames_);
-  };
-  const Plan low = low_planner_.plan(quick.low(), pixels, [&] { return take_full().low(); });
-  const Plan high = high_planner_.plan(quick.high(), pixels, [&] { return take_full().high(); });
-  ++frames_;
-
   auto* const begin = reinterpret_cast<std::uint8_t*>(out.data());
   BitWriter stream{begin};
   stream.put(kZlibHeader);
-  put_plane(stream, low, splitter, splitter.low(), false, *kernels_);
-  put_plane(stream, high, splitter, splitter.high(), true, *kernels_);
-  stream.pad_to_byte();
-  stream.put({__builtin_bswap32(splitter.adler32()), 32});
+  FrameEncoding(*kernels_, frame, offsets, frames_++, low_planner_, high_planner_).write(stream);
   return stream.next - begin;
 }
 

@@ -15,7 +15,8 @@ namespace trainline {
 // No chunk is larger, whatever its pixels.
 std::size_t max_chunk_bytes(std::size_t pixels);
 
-// Writes chunks without searching for repeats, which noise does not have. It learns its codes from
+// Writes chunks without searching for repeats, which noise does not have. Each segment of a plane
+// (blocks.h) gets the method that suits it. A new encoder is cheap. It learns its codes from
 // the frames that it is given, so the same frames in the same order give the same chunks, on every
 // path. Each chunk can be decoded alone.
 class ChunkEncoder {

@@ -8,7 +8,9 @@
 
 #include "processing/codec/adler.h"
 #include "processing/codec/block_code.h"
+#include "processing/codec/blocks.h"
 #include "processing/codec/chunk.h"
+#include "processing/codec/run_decoder.h"
 #include "processing/codec/scalar_lanes.h"
 #include "processing/codec/sign_filter.h"
 #include "processing/codec/vector_literals.h"
@@ -32,7 +34,7 @@ struct Codes {
 constexpr std::size_t kLanes = 6;
 constexpr std::size_t kFewestPixelsForVectors = 4096;
 constexpr std::size_t kMostPixelsForVectors = 32 << 20;  // A position in bits must fit a lane.
-constexpr std::size_t kMostCodes = 16;
+constexpr std::size_t kMostCodes = 32;
 constexpr std::size_t kPrefetchBytes = 1024;
 constexpr unsigned kLiteralLookUps = BitReader::kMostBits / BlockCode::kLiteralBits;
 constexpr unsigned kSignLookUps = BitReader::kMostBits / BlockCode::kSignBits;
@@ -49,16 +51,14 @@ class Lane {
     in_ = {chunk};
     out_ = planes_.data();
     last_block_ = false;
+    lanes_resume_ = nullptr;
     round_in_end_ = chunk.size() < 8 ? 0 : (chunk.size() - 7) * 8;
     const std::uint64_t header = __builtin_bswap16(in_.take(16));
     const bool is_zlib = header >> 8U == 0x78 && header % 31 == 0 && (header & 0x20U) == 0;
     phase_ = is_zlib ? Phase::between_blocks : Phase::failed;
   }
 
-  void set_planes(std::span<std::uint8_t> planes) {
-    planes_ = planes;
-    round_out_end_ = planes.data() + (planes.size() - std::min(planes.size(), kMostRoundBytes));
-  }
+  void set_planes(std::span<std::uint8_t> planes) { planes_ = planes; }
 
   // False if it is time for `go_carefully`.
   [[gnu::always_inline]] bool round() {
@@ -102,6 +102,9 @@ class Lane {
   bool go_carefully(Codes& codes) {
     while (phase_ < Phase::done) {
       phase_ = phase_ == Phase::between_blocks ? begin_block(codes) : decode_symbol();
+      if (phase_ == Phase::symbols && lanes_resume_ != nullptr && out_ >= lanes_resume_) {
+        decode_in_lanes(*codes.known.front(), codes.lanes);
+      }
       if (phase_ == Phase::symbols && has_room_for_round()) phase_ = phase_of_rounds();
       if (phase_ <= Phase::signs) return true;
     }
@@ -139,24 +142,31 @@ class Lane {
     code_ = type == 1 ? BlockCode::fixed() : find_code(codes.known);
     if (!code_) return Phase::failed;
     groups_ = code_->groups();
-    if (codes.lanes != SimdPath::portable && type == 2)
-      decode_in_lanes(*codes.known.front(), codes.lanes);
+    round_out_end_ = planes_.data() + (planes_.size() - std::min(planes_.size(), kMostRoundBytes));
+    const bool suits_lanes = code_->kind() <= BlockCode::Kind::signs;
+    lanes_resume_ = codes.lanes != SimdPath::portable && suits_lanes ? out_ : nullptr;
     return Phase::symbols;
   }
 
-  // ChunkEncoder gives such a block a whole plane. Other blocks fail their checksum this way.
+  // Literals go up to the end of their segment. A block that ends sooner is not ChunkEncoder's, and
+  // its chunk may fail the checksum this way. `known` is the present block's code.
   void decode_in_lanes(KnownCode& known, SimdPath path) {
     const std::size_t plane = planes_.size() / 2;
     const bool of_signs = code_->kind() == BlockCode::Kind::signs;
-    if (room() != plane && (of_signs || written() != 0)) return;
-    const std::uint8_t* const end = out_ + plane;
-    if (of_signs && has_quick_pext()) out_ += filter_signs(*code_, in_, {out_, plane});
+    if (written() < 2 && of_signs) return;  // They are what a copy may need.
+    if (room() == 0 || code_->symbol(in_.peek()).value == kEndOfBlock) return;
+    const std::size_t at = written() % plane;
+    const std::size_t most = of_signs ? plane : kSegmentBytes - at % kSegmentBytes;
+    std::uint8_t* const end = out_ + std::min(most, plane - at);
+    lanes_resume_ = end;
+    round_out_end_ = std::min(end, &planes_[planes_.size() - kMostRoundBytes]);
+    if (of_signs && has_quick_pext()) out_ += filter_signs(*code_, in_, {out_, end});
     if (path == SimdPath::avx2 || of_signs) {
       if (!known.scalar) known.scalar.emplace(*code_);
-      out_ += known.scalar->decode(*code_, in_, {out_, static_cast<std::size_t>(end - out_)});
+      out_ += known.scalar->decode(*code_, in_, {out_, room()}, end - out_);
     } else {
       if (!known.literals) known.literals.emplace(code_->lengths());
-      out_ += known.literals->decode(*code_, in_, {out_, plane});
+      out_ += known.literals->decode(*code_, in_, {out_, end});
     }
   }
 
@@ -188,26 +198,25 @@ class Lane {
   }
 
   Phase decode_symbol() {
+    if (code_->kind() >= BlockCode::Kind::runs && written() != 0) {
+      out_ += decode_runs(*code_, in_, out_[-1], {out_, room()});
+    }
     const BlockCode::Symbol symbol = code_->symbol(in_.peek());
     in_.position += symbol.bits;
     if (symbol.value == kEndOfBlock) return Phase::between_blocks;
-    if (symbol.value > kEndOfBlock) return copy(symbol.value - kEndOfBlock - 1);
+    if (symbol.value > kEndOfBlock) return copy(symbol.value);
     if (room() == 0) return Phase::failed;
     *out_++ = symbol.value;
     return Phase::symbols;
   }
 
-  // RFC 1951, 3.2.5. `code` counts from the shortest copy.
-  Phase copy(unsigned code) {
-    constexpr unsigned kLongestCode = 28;
-    std::size_t length = code == kLongestCode ? 258 : 3 + code;
-    if (code >= 8 && code < kLongestCode) {
-      const unsigned extra = code / 4 - 1;
-      length = 3 + ((4 + code % 4) << extra) + in_.take(extra);
-    }
-    if (code_->kind() == BlockCode::Kind::runs && in_.take(4) != 0) return Phase::failed;
+  Phase copy(unsigned symbol) {
+    if (symbol > kLongestCopySymbol) return Phase::failed;
+    const auto [least, extra_bits] = copy_length_of(symbol);
+    std::size_t length = least + in_.take(extra_bits);
+    if (code_->kind() == BlockCode::Kind::fixed && in_.take(4) != 0) return Phase::failed;
     const std::size_t distance = 1 + in_.take(1);
-    if (code > kLongestCode || distance > written() || length > room()) return Phase::failed;
+    if (distance > written() || length > room()) return Phase::failed;
     if (distance == 1) {
       out_ = std::fill_n(out_, length, std::uint8_t{out_[-1]});
     } else {
@@ -231,6 +240,7 @@ class Lane {
   std::size_t round_in_end_ = 0;
   std::uint8_t* out_ = nullptr;
   std::uint8_t* round_out_end_ = nullptr;
+  const std::uint8_t* lanes_resume_ = nullptr;  // Null if the block is not for lanes.
   const BlockCode::Group* groups_ = nullptr;
   std::shared_ptr<const BlockCode> code_;
   std::span<std::uint8_t> planes_;

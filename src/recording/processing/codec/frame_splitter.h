@@ -1,11 +1,11 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 
 #include "processing/codec/blocks.h"
 #include "processing/codec/kernels.h"
-#include "processing/codec/sample.h"
 
 namespace trainline {
 
@@ -13,33 +13,21 @@ namespace trainline {
 // while the next arrives from memory.
 class FrameSplitter {
  public:
-  class Samples {
-   public:
-    // Of at most `size` pixels, up to Sample::kFullSize. It needs no tile to have been split.
-    // Each `turn` looks at the pixels that follow those of the turn before.
-    Samples(const FrameSplitter& frame, std::size_t size, std::size_t turn);
-
-    [[nodiscard]] Sample low() const { return Sample({low_.data(), size_}); }
-    [[nodiscard]] Sample high() const { return Sample({high_.data(), size_}); }
-
-   private:
-    std::size_t size_;
-    std::array<std::uint8_t, Sample::kFullSize> low_;
-    std::array<std::uint8_t, Sample::kFullSize> high_;
-  };
-
   // `offsets` may be empty. `planes` has room for the frame.
   FrameSplitter(const Kernels& kernels, std::span<const std::byte> frame,
                 std::span<const std::uint16_t> offsets, std::uint8_t* planes);
 
-  [[nodiscard]] bool finished() const { return done_ == pixels_; }
-  // What to prefetch: the next tile, or after the last one the memory that follows, where the next
-  // frame and its offsets usually lie.
-  [[nodiscard]] Tile ahead() const;
-  // Returns the tile's low bytes.
-  Plane split_tile();
+  // The low bytes of Sample::kStretch pixels, which need not have been split.
+  void peek_low(std::size_t first, std::uint8_t* to) const;
+  void prefetch_pixel(std::size_t pixel) const;
+  // What to prefetch: the next pixels, or after the last tile the memory that follows, where the
+  // next frame and its offsets usually lie.
+  [[nodiscard]] Tile ahead(std::size_t most_pixels) const;
+  // Returns the tile's low bytes. Unless it keeps them in `low()`, the next tile's replace them,
+  // which spares the cache.
+  Plane split_tile(bool keeps_low);
 
-  // These three are whole once it has finished.
+  // These three are whole once all tiles are split.
   [[nodiscard]] Plane low() const { return {planes_, pixels_}; }
   [[nodiscard]] Plane high() const { return {planes_ + pixels_, pixels_}; }
   [[nodiscard]] std::uint32_t adler32() const;
@@ -54,6 +42,7 @@ class FrameSplitter {
   std::size_t pixels_;
   std::size_t done_ = 0;
   PlaneSums sums_;
+  alignas(64) std::array<std::uint8_t, Tile::kMostPixels> tile_;
 };
 
 }  // namespace trainline

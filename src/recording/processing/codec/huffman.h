@@ -10,6 +10,7 @@ namespace trainline {
 
 // Deflate's first alphabet (RFC 1951): 256 literals, the end of a block, then lengths of copies.
 inline constexpr unsigned kEndOfBlock = 256;
+inline constexpr unsigned kLongestCopySymbol = 285;
 inline constexpr unsigned kAlphabet = 288;
 
 // The order in which a block's header gives the code of its code's lengths.

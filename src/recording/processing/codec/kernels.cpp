@@ -1,5 +1,7 @@
 #include "processing/codec/kernels.h"
 
+#include <emmintrin.h>
+
 #include <cstring>
 
 #include "base/check.h"
@@ -47,6 +49,23 @@ std::size_t gather_signs(std::span<const std::uint8_t> bytes, std::uint8_t* grou
   return count;
 }
 
+// Every x86-64 CPU has SSE2.
+std::uint64_t changes_at(const std::uint8_t* bytes) {
+  const auto sixteen = [](const std::uint8_t* at) {
+    return _mm_loadu_si128(reinterpret_cast<const __m128i*>(at));
+  };
+  std::uint64_t same = 0;
+  for (int i = 0; i < 64; i += 16) {
+    const __m128i equal = _mm_cmpeq_epi8(sixteen(bytes + i), sixteen(bytes + i - 1));
+    same |= static_cast<std::uint64_t>(_mm_movemask_epi8(equal)) << i;
+  }
+  return ~same;
+}
+
+std::size_t list_changes(std::span<const std::uint8_t> bytes, std::uint16_t* places) {
+  return list_changes_by(bytes, places, changes_at);
+}
+
 }  // namespace
 
 SmallTable::SmallTable(const std::array<Bits, 256>& codes, bool by_quads, std::uint8_t first_byte)
@@ -88,7 +107,7 @@ PlaneSums split_rest(PlaneSums sums, const Tile& tile, std::size_t done, std::ui
   return sums;
 }
 
-const Kernels kPortableKernels{split, put_symbols, gather_signs};
+const Kernels kPortableKernels{split, put_symbols, gather_signs, list_changes};
 
 const Kernels& kernels_for(SimdPath path) {
   if (path == SimdPath::avx512) return kAvx512Kernels;

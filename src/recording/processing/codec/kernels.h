@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -74,6 +75,8 @@ struct SymbolTable {
 // A sign group is this many high bytes that are each 0x00 or 0xFF, as is the byte before them.
 inline constexpr std::size_t kSignGroup = 7;
 
+inline constexpr std::size_t kChangesAtOnce = 6;
+
 // The encoder's per-pixel loops. Every path's give the same results.
 struct Kernels {
   // Subtracts the offsets, and writes the low and the high bytes apart.
@@ -86,6 +89,10 @@ struct Kernels {
   // Turns sign groups into one byte each, whose lowest bit is of the byte before the group.
   // `bytes` starts with that byte. Stops at the first group that is none; returns how many were.
   std::size_t (*gather_signs)(std::span<const std::uint8_t> bytes, std::uint8_t* groups);
+
+  // Lists where bytes differ from the one before, and returns how many do. There must be room for
+  // all of them, and kChangesAtOnce more.
+  std::size_t (*list_changes)(std::span<const std::uint8_t> bytes, std::uint16_t* places);
 };
 
 // The vector kernels leave what does not fill a vector to the portable ones.
@@ -158,6 +165,29 @@ template <unsigned kCount>
   for (; i + 4 <= symbols.size(); i += 4) out.put(join_codes<4>(table, &symbols[i]).bits());
   for (; i < symbols.size(); ++i) out.put(join_codes<1>(table, &symbols[i]).bits());
   writer = out;
+}
+
+// `changes_at` gives a bit for each of 64 bytes that differs from the one before.
+template <class ChangesAt>
+[[gnu::always_inline]] inline std::size_t list_changes_by(std::span<const std::uint8_t> bytes,
+                                                          std::uint16_t* places,
+                                                          ChangesAt changes_at) {
+  std::size_t count = 0, at = 1;
+  for (; at + 64 <= bytes.size(); at += 64) {
+    std::uint64_t changes = changes_at(&bytes[at]);
+    if (changes == 0) continue;
+    std::uint16_t* next = places + count;
+    count += std::popcount(changes);
+    while (changes != 0) {
+      for (std::size_t i = 0; i < kChangesAtOnce; ++i, changes &= changes - 1) {
+        *next++ = at + std::countr_zero(changes);
+      }
+    }
+  }
+  for (; at < bytes.size(); ++at) {
+    if (bytes[at] != bytes[at - 1]) places[count++] = at;
+  }
+  return count;
 }
 
 // Completes `sums`, which cover the tile's first `done` pixels.

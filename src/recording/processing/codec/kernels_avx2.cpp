@@ -285,8 +285,20 @@ template <bool kByQuads, bool kLongCodes>
   return count + kPortableKernels.gather_signs(bytes.subspan(count * kSignGroup), groups + count);
 }
 
+[[TRAINLINE_AVX2]] std::uint64_t changes_at(const std::uint8_t* bytes) {
+  const std::uint32_t lower = _mm256_movemask_epi8(_mm256_cmpeq_epi8(load(bytes), load(bytes - 1)));
+  const std::uint32_t upper =
+      _mm256_movemask_epi8(_mm256_cmpeq_epi8(load(bytes + 32), load(bytes + 31)));
+  return ~(std::uint64_t{upper} << 32U | lower);
+}
+
+[[TRAINLINE_AVX2]] std::size_t list_changes(std::span<const std::uint8_t> bytes,
+                                            std::uint16_t* places) {
+  return list_changes_by(bytes, places, changes_at);
+}
+
 }  // namespace
 
-const Kernels kAvx2Kernels{split, put_symbols, gather_signs};
+const Kernels kAvx2Kernels{split, put_symbols, gather_signs, list_changes};
 
 }  // namespace trainline

@@ -230,8 +230,17 @@ struct Coded {
   return count + kPortableKernels.gather_signs(bytes.subspan(count * kSignGroup), groups + count);
 }
 
+[[TRAINLINE_AVX512]] std::uint64_t changes_at(const std::uint8_t* bytes) {
+  return _mm512_cmpneq_epi8_mask(_mm512_loadu_si512(bytes), _mm512_loadu_si512(bytes - 1));
+}
+
+[[TRAINLINE_AVX512]] std::size_t list_changes(std::span<const std::uint8_t> bytes,
+                                              std::uint16_t* places) {
+  return list_changes_by(bytes, places, changes_at);
+}
+
 }  // namespace
 
-const Kernels kAvx512Kernels{split, put_symbols, gather_signs};
+const Kernels kAvx512Kernels{split, put_symbols, gather_signs, list_changes};
 
 }  // namespace trainline

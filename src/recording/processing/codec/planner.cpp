@@ -8,10 +8,12 @@ namespace trainline {
 namespace {
 
 constexpr unsigned kSmallestSample = 64;  // A smaller plane cannot repay a block's header.
+constexpr std::size_t kFewestForRunsOfSigns = 16 << 10;  // Nor can fewer bytes repay this one.
 // Past these shares of a sample, in thousandths, the method would be slow or large.
 constexpr unsigned kMostChangesForRuns = 30;
+constexpr unsigned kMostChangesForRunsOfSigns = 60;
+constexpr unsigned kMostOthersForRunsOfSigns = 100;
 constexpr unsigned kMostOthersForSigns = 4;
-constexpr unsigned kMostBitsForLiterals = 7800;
 // About three standard deviations of the waste of a code that fits.
 constexpr int kToleratedWasteBits = 50;
 // A new code must be worth its time, which for small frames takes several that no code fits.
@@ -61,17 +63,23 @@ Planner::Known& Planner::add_code(const Sample& full) {
   return *std::ranges::min_element(known_, {}, &Known::last_used) = Known(full);
 }
 
-Plan Planner::plan(const Sample& quick, std::size_t plane_bytes,
+Plan Planner::plan(const Sample& quick, std::size_t segment_bytes, unsigned most_millibits,
                    const std::function<Sample()>& take_full_sample) {
   const unsigned size = quick.size();
   const auto at_most = [size](unsigned amount, unsigned thousandths) {
     return amount * 1000 <= size * thousandths;
   };
   if (size < kSmallestSample) return {Plan::Method::stored};
-  if (at_most(quick.changes(), kMostChangesForRuns)) return {Plan::Method::runs};
   const unsigned positive = quick.count(0x00);
   const unsigned negative = quick.count(0xFF);
-  if (at_most(size - positive - negative, kMostOthersForSigns)) {
+  const unsigned others = size - positive - negative;
+  const unsigned changes = quick.changes();
+  if (segment_bytes >= kFewestForRunsOfSigns && at_most(changes, kMostChangesForRunsOfSigns) &&
+      at_most(others, kMostOthersForRunsOfSigns)) {
+    return {Plan::Method::runs_of_signs};
+  }
+  if (at_most(changes, kMostChangesForRuns)) return {Plan::Method::runs};
+  if (at_most(others, kMostOthersForSigns)) {
     return {Plan::Method::signs, static_cast<std::uint8_t>(negative > positive ? 0xFF : 0x00)};
   }
 
@@ -85,16 +93,17 @@ Plan Planner::plan(const Sample& quick, std::size_t plane_bytes,
   }
   const int excess = best == nullptr ? 0 : best_bits - entropy - best->usual_waste;
   const bool fits = excess <= kToleratedWasteBits;
-  if (!fits) misfit_bits_ += excess * plane_bytes / size;
+  if (!fits) misfit_bits_ += excess * segment_bytes / size;
   const bool is_new = best == nullptr || misfit_bits_ >= kMisfitBitsForNewCode;
   if (is_new) best = &add_code(take_full_sample());
   if (is_new || (fits && best->learn(counts, size))) {
+    ++edition_;
     best_bits = coded_bits(best->literals.code, counts);
     best->usual_waste = best_bits - entropy;
   }
   best->last_used = ++plans_;
-  if (!at_most(best_bits, kMostBitsForLiterals)) return {Plan::Method::stored};
-  return {.method = Plan::Method::literals, .literals = &best->literals};
+  if (!at_most(best_bits, most_millibits)) return {Plan::Method::stored};
+  return {.method = Plan::Method::literals, .literals = &best->literals, .edition = edition_};
 }
 
 }  // namespace trainline

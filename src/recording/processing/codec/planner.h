@@ -10,19 +10,23 @@
 namespace trainline {
 
 struct Plan {
-  enum class Method : std::uint8_t { stored, runs, signs, literals };
+  enum class Method : std::uint8_t { stored, runs, runs_of_signs, signs, literals };
   Method method = Method::stored;
   std::uint8_t commoner_sign = 0;
   const LiteralCode* literals = nullptr;  // Valid until the next plan.
+  std::uint64_t edition = 0;              // Changes whenever some code does.
+
+  bool operator==(const Plan&) const = default;
 };
 
-// Chooses how to write one plane of successive frames. It keeps the last few codes, and makes a new
-// one only when none of them fits. A code starts rough, and improves with the frames that it
-// serves.
+// Chooses how to write the successive segments of one plane, frame after frame. It keeps the last
+// few codes, and makes a new one only when none of them fits. A code starts rough, and improves
+// with the segments that it serves.
 class Planner {
  public:
+  // Bytes whose codes would take more than `most_millibits` each are stored.
   // `take_full_sample` is called when a new code is needed.
-  Plan plan(const Sample& quick, std::size_t plane_bytes,
+  Plan plan(const Sample& quick, std::size_t segment_bytes, unsigned most_millibits,
             const std::function<Sample()>& take_full_sample);
 
  private:
@@ -47,6 +51,7 @@ class Planner {
 
   std::vector<Known> known_;
   std::uint64_t plans_ = 0;
+  std::uint64_t edition_ = 0;
   std::size_t misfit_bits_ = 0;  // What codes that did not fit have cost since the last new one.
 };
 

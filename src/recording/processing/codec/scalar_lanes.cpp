@@ -233,8 +233,8 @@ ScalarLanes::ScalarLanes(const BlockCode& code) : tables_(std::make_unique<Table
   const bool of_signs = code.kind() == BlockCode::Kind::signs;
   constexpr unsigned kAllOnes = (1U << kOnes) - 1;
   bool long_ones_are_alike = !of_signs;
-  double bits = 0;
-  double bytes = 0;
+  unsigned bits = 0;
+  unsigned bytes = 0;
   for (unsigned index = 0; index < tables_->groups.size(); ++index) {
     const BlockCode::Group from = code.groups()[index];
     Group& group = tables_->groups[index];
@@ -243,11 +243,11 @@ ScalarLanes::ScalarLanes(const BlockCode& code) : tables_(std::make_unique<Table
     group.first = from.output();
     group.second = from.output() >> 8U;
     if (of_signs) group.second ^= (index >> from.bits()) % 4;
-    if (group.count == 0 && (index & kAllOnes) != kAllOnes) long_ones_are_alike = false;
-    bits += group.bits;
-    bytes += group.count;
+    long_ones_are_alike &= from.count() != 0 || (index & kAllOnes) == kAllOnes;
+    bits += from.bits();
+    bytes += from.count();
   }
-  bits_per_byte_ = bits / std::max(bytes, 1.0);
+  bits_per_byte_ = bits / std::max<double>(bytes, 1);
   for (unsigned later = 0; long_ones_are_alike && later < tables_->long_literals.size(); ++later) {
     const BlockCode::Symbol symbol = code.symbol(later << kOnes | kAllOnes);
     if (symbol.value >= kEndOfBlock || symbol.bits > kOnes + 8) continue;
@@ -257,18 +257,19 @@ ScalarLanes::ScalarLanes(const BlockCode& code) : tables_(std::make_unique<Table
   }
 }
 
-std::size_t ScalarLanes::decode(const BlockCode& code, BitReader& in, std::span<std::uint8_t> out) {
+std::size_t ScalarLanes::decode(const BlockCode& code, BitReader& in, std::span<std::uint8_t> out,
+                                std::size_t wanted) {
   const Block block{code, tables_.get(), in.bytes};
   const auto decode_some =
       code.kind() == BlockCode::Kind::signs ? decode_stretch<true> : decode_stretch<false>;
   const std::uint8_t* const out_end = std::to_address(out.end());
+  const std::uint8_t* const aim = out.data() + wanted;
   Place truth{in.position, out.data()};
-  for (bool goes_on = true; goes_on && out_end - truth.out >= std::ptrdiff_t{kFewest};) {
+  for (bool goes_on = true; goes_on && aim - truth.out >= std::ptrdiff_t{kFewest};) {
     const Place start = truth;
     // A little too far costs less than falling short.
-    const double guess =
-        1.01 * bits_per_byte_ *
-        static_cast<double>(std::min<std::size_t>(out_end - truth.out, kMostAtOnce));
+    const double guess = 1.01 * bits_per_byte_ *
+                         static_cast<double>(std::min<std::size_t>(aim - truth.out, kMostAtOnce));
     const std::size_t left = 8 * in.bytes.size() - std::min(8 * in.bytes.size(), start.position);
     goes_on = decode_some(block, std::min(static_cast<std::size_t>(guess), left), truth, out_end);
     if (truth.out - start.out < std::ptrdiff_t{kFewest / 2}) break;

@@ -16,10 +16,11 @@ class ScalarLanes {
  public:
   explicit ScalarLanes(const BlockCode& code);
 
-  // Fills most of `out`, and returns how much. It is right only if the block copies nothing but
-  // signs, so the caller must check the chunk's checksum. A block of signs must be the chunk's
-  // last, and the two bytes before its `out` are read.
-  std::size_t decode(const BlockCode& code, BitReader& in, std::span<std::uint8_t> out);
+  // Fills about `wanted` bytes of `out`, and returns how many. It stops at the block's end. It is
+  // right only if the block copies nothing but signs, so the caller must check the chunk's
+  // checksum. For a block of signs, the two bytes before `out` are read.
+  std::size_t decode(const BlockCode& code, BitReader& in, std::span<std::uint8_t> out,
+                     std::size_t wanted);
 
   // All that the next 12 bits stand for. For signs, the first two of those are the last two signs.
   struct Group {
