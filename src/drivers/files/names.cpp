@@ -124,10 +124,16 @@ std::optional<FileKey> parse_file_name(RunId run, std::string_view name) {
   }
   if (key.part.index >= ModuleSet::kCapacity) return std::nullopt;
   if (name == open_name(key) || name == sealed_name(key)) return key;
-  for (const std::string& possible : possible_names(key)) {
-    if (possible == name) return key;
+  if (key.part.kind != Part::Kind::module || !is_exdf_name(name)) return std::nullopt;
+  const char last = name[name.rfind('.') - 1];
+  const unsigned segment = last >= 'a' ? last - 'a' : 0;
+  const bool is_raw = name.starts_with("RAW");
+  if (segment >= kMostSegments || (is_track(run) && (!is_raw || key.part.index != 0))) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  const Processing processing = is_raw ? Processing::raw : Processing::offset;
+  return name == visible_name(key, processing, tag_of(name), segment) ? std::optional(key)
+                                                                      : std::nullopt;
 }
 
 }  // namespace trainline

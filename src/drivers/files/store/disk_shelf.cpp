@@ -26,9 +26,6 @@ namespace fs = std::filesystem;
 constexpr std::size_t kMostOpenFiles = 2048;
 constexpr std::size_t kMostOtherFiles = 96;
 
-// Reading a folder of this many bytes costs about as much as trying every name of one range.
-constexpr off_t kLargestFolderToRead = 640 << 10;
-
 constexpr const char* kMarkName = "catalog-mark";
 
 std::vector<FileKey> possible_files(RangeKey range) {
@@ -41,22 +38,6 @@ std::vector<FileKey> possible_files(RangeKey range) {
 }
 
 bool is_possible(FileKey file) { return std::ranges::count(possible_files(file.range), file) > 0; }
-
-// This range's files in `folder`, once for each name, unless it is too large to be worth reading.
-std::optional<std::multiset<FileKey>> files_if_few(const fs::path& folder, RangeKey range) {
-  struct stat status {};
-  if (::stat(folder.c_str(), &status) != 0 || status.st_size > kLargestFolderToRead)
-    return std::nullopt;
-  std::multiset<FileKey> files;
-  std::error_code error;
-  for (fs::directory_iterator next(folder, error), end; !error && next != end;
-       next.increment(error)) {
-    const std::string name = next->path().filename();
-    if (range_index_in(name) != range.index) continue;
-    if (const std::optional<FileKey> file = parse_file_name(range.run, name)) files.insert(*file);
-  }
-  return error ? std::nullopt : std::optional(std::move(files));
-}
 
 }  // namespace
 
@@ -141,19 +122,13 @@ std::vector<Piece> DiskShelf::read_together(std::span<const PieceKey> keys) {
 
 ShelfListing DiskShelf::list(RangeKey range, bool audit) {
   files_->folders.sync_once(range.run);
-  // Trying each possible name costs the same however many files the run's folder has.
-  const fs::path folder = files_->folders.path(range.run);
-  const std::optional<std::multiset<FileKey>> seen = files_if_few(folder, range);
-  const auto is_there = [&](const std::string& name) { return is_taken(folder / name); };
-  const auto exists = [&](FileKey file) {
-    return seen ? seen->contains(file) : std::ranges::any_of(possible_names(file), is_there);
-  };
+  const std::multiset<FileKey> seen = files_->folders.index(range.run).files_of(range);
   ShelfListing listing;
   for (const FileKey file : possible_files(range)) {
-    // A file that is being renamed can slip between the look-ups, but it is then remembered.
-    if (exists(file) || files_->remembers(file)) {
+    // A file that is being renamed can slip past the index, but it is then remembered.
+    if (seen.contains(file) || files_->remembers(file)) {
       try {
-        files_->get(file)->list(audit, listing, /*may_have_twins=*/!seen || seen->count(file) != 1);
+        files_->get(file)->list(audit, listing, /*may_have_twins=*/seen.count(file) != 1);
       } catch (const Unrecognised& stranger) {
         listing.problems.emplace_back(stranger.what());
       }

@@ -340,6 +340,7 @@ DiskFile PieceFile::open_or_create() {
   if (auto file = open(DiskFile::Mode::existing)) return *std::move(file);
   make_way(open_name(key_));
   DiskFile file = folders_.create(key_.range.run, open_name(key_));
+  folders_.index(key_.range.run).note(key_);
   load(file, open_name(key_));
   checked_ = stamp_.size == 0;
   return file;
@@ -575,6 +576,7 @@ void PieceFile::rename(const std::string& name) {
   if (name == name_) return;
   make_way(name);
   fs::rename(path(), folder_ / name);
+  folders_.index(key_.range.run).note(key_);
   name_ = name;
   name_synced_ = false;
   open_ = name == open_name(key_);

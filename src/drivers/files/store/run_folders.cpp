@@ -14,20 +14,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Changes that are this close together can leave a folder with the same time of change.
-constexpr std::chrono::seconds kCoarsestFileTime{2};
-
-// A folder that is absent has no entries.
-fs::directory_iterator entries_of(const fs::path& folder) {
-  std::error_code error;
-  fs::directory_iterator entries(folder, error);
-  if (error && error != std::errc::no_such_file_or_directory &&
-      error != std::errc::not_a_directory) {
-    throw fs::filesystem_error("cannot list", folder, error);
-  }
-  return entries;
-}
-
 // Anybody's file may have a module's name. One that cannot be read counts as the node's.
 // `proof` is the last that was the node's, which is not read again.
 bool is_a_strangers(const fs::path& path, FileKey key, FileStamp& proof) try {
@@ -118,6 +104,11 @@ std::vector<RunId> RunFolders::runs() const {
 LabelFile<RunLabel>& RunFolders::label_file(RunId run) {
   const std::scoped_lock lock(labels_mutex_);
   return labels_.try_emplace(run, path(run)).first->second;
+}
+
+FolderIndex& RunFolders::index(RunId run) {
+  const std::scoped_lock lock(indexes_mutex_);
+  return indexes_.try_emplace(run, path(run), run).first->second;
 }
 
 void RunFolders::set_label(RunId run, const RunLabel& label) {

@@ -10,6 +10,7 @@
 
 #include "catalog/keys.h"
 #include "files/disk_file.h"
+#include "files/store/folder_index.h"
 #include "files/store/label_file.h"
 
 namespace trainline {
@@ -27,6 +28,8 @@ class RunFolders {
   [[nodiscard]] bool has(RangeKey range) const;
   // Those that have a folder, in order.
   [[nodiscard]] std::vector<RunId> runs() const;
+
+  FolderIndex& index(RunId run);
 
   std::optional<RunLabel> label(RunId run) { return label_file(run).get().label; }
   void set_label(RunId run, const RunLabel& label);
@@ -57,6 +60,8 @@ class RunFolders {
   std::set<RunId> anchored_;  // The folders above these have been synced since they were made.
   std::mutex listings_mutex_;
   std::map<RunId, Listing> listings_;
+  std::mutex indexes_mutex_;
+  std::map<RunId, FolderIndex> indexes_;
   std::mutex labels_mutex_;
   std::map<RunId, LabelFile<RunLabel>> labels_;
 };
