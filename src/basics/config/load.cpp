@@ -9,6 +9,7 @@
 
 #include "config/addresses.h"
 #include "config/detector_section.h"
+#include "config/file_length.h"
 #include "config/folders.h"
 #include "config/geometry_section.h"
 #include "config/hall_section.h"
@@ -134,6 +135,10 @@ Config load_config_text(const fs::path& file, const fs::path& text_file) {
 
   read_hall(hall, folder, config.hall);
   read_detector(detector, folder, config.detector);
+  if (!document.at_path("hall.trains_per_file")) {
+    config.hall.trains_per_file =
+        default_trains_per_file(config.detector.shape, config.detector.beat.period);
+  }
   config.geometry = read_geometry(geometry, folder, config.detector);
 
   read_bytes(network, "port_queue_kib", config.network.port_queue_bytes, 1024, 0, 1 << 20);

@@ -34,7 +34,6 @@ redundancy = true
 builder_memory_gb = {builder_memory_gb}
 # The most that one storage node holds on its way to disk.
 storage_memory_gb = {storage_memory_gb}
-trains_per_file = 256
 
 [detector]
 # Each module has a front-end.

@@ -12,6 +12,7 @@
 #include <unordered_set>
 
 #include "base/plugin.h"
+#include "config/file_length.h"
 #include "device_bus/bus.h"
 #include "device_classes/classes.h"
 #include "device_protocol/directory.h"
@@ -268,7 +269,12 @@ void check_classes(const Config& config) {
         "stored. Each text or array counts as {} KiB; list fewer properties under `record`",
         size.whole >> 10, kMaxRecordedBytes >> 10, kMaxValueBytes >> 10));
   }
-  if (size.changes * config.hall.trains_per_file > kMaxRecordedRangeBytes) {
+  // A longer default is for faster trains, and devices change no more often for those.
+  const bool is_default =
+      config.hall.trains_per_file ==
+      default_trains_per_file(config.detector.shape, config.detector.beat.period);
+  const unsigned trains = is_default ? kFewestDefaultTrainsPerFile : config.hall.trains_per_file;
+  if (size.changes * trains > kMaxRecordedRangeBytes) {
     throw std::invalid_argument(fmt::format(
         "[[devices]]: the recorded values may outgrow a file; lower hall.trains_per_file to {}, or "
         "list fewer properties under `record`",

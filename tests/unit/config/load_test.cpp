@@ -60,6 +60,19 @@ TEST_F(Load, TheDefaultBufferDoesNotGrowPastFourGigabytes) {
   EXPECT_EQ(load("detector = {modules = 56, train_rate_hz = 100}").detector.buffer, 2s);
 }
 
+TEST_F(Load, FilesAreSizedByBytesAndTimeUnlessTheirLengthIsSet) {
+  const auto trains = [&](const std::string& detector, const std::string& hall = "") {
+    return load("hall = {" + hall + "}\ndetector = {" + detector + "}").hall.trains_per_file;
+  };
+  EXPECT_EQ(trains(""), 256);
+  EXPECT_EQ(trains("train_rate_hz = 100"), 256);
+  EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 1"), 256);
+  EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 100"), 2048);
+  EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 1000"), 4096);
+  EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 1000, modules = 128"), 1024);
+  EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 1000", "trains_per_file = 50"), 50);
+}
+
 TEST_F(Load, ReadsAFileAsWindowsSavesIt) {
   const Config config = load(
       "\xEF\xBB\xBF[hall]\r\ndata_dir = \"mes données\"\r\nbuilders = 5.0\r\n"

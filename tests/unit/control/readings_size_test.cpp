@@ -78,5 +78,19 @@ TEST(MakeRoom, ShortensRangesOnlyForLargeValuesAndNeverToUnderFiveSeconds) {
   EXPECT_EQ(trains_for(120), 51);
 }
 
+TEST(MakeRoom, ShortensRangesForManyArraysOfVaryingLength) {
+  const auto trains_for = [](std::size_t arrays, bool varies, std::uint32_t step) {
+    RunSettings settings{.trains_per_file = 16384};
+    const SourceSpec source{.arrays = std::vector(arrays, ArraySpec{.varies = varies}),
+                            .step = step};
+    make_room_for(std::vector{SourceSpec{}, source}, settings);
+    return settings.trains_per_file;
+  };
+  EXPECT_EQ(trains_for(256, false, 1), 16384);
+  EXPECT_EQ(trains_for(2, true, 1), 16384);
+  EXPECT_EQ(trains_for(16, true, 1), 2048);
+  EXPECT_EQ(trains_for(256, true, 10), 1280);
+}
+
 }  // namespace
 }  // namespace trainline

@@ -4,11 +4,16 @@
 #include <map>
 #include <string_view>
 
+#include "catalog/tracks.h"
+
 namespace trainline {
 namespace {
 
 // Every node holds the values of the ranges that are not sealed yet.
 constexpr std::size_t kMostUnsealedBytes = 2 * kMostLargeBytesInRange;
+
+// An array of varying length is an HDF5 dataset for each train. Sealing needs 2.5 kB for each.
+constexpr std::uint64_t kMostListsInFile = 32768;
 
 bool is_large(const Series::Step& step) {
   return devices::payload_bytes(step.reading.value) > kShortValueBytes;
@@ -25,6 +30,15 @@ void count_silence(Readings& readings, const std::string& device, std::uint64_t 
 void make_room_for(std::size_t bytes_per_train, RunSettings& settings) {
   const std::size_t fit = most_trains_in_range(bytes_per_train, settings.beat.period);
   if (fit < settings.trains_per_file) settings.trains_per_file = static_cast<std::uint32_t>(fit);
+}
+
+void make_room_for(const std::vector<SourceSpec>& sources, RunSettings& settings) {
+  for (const SourceSpec& source : sources) {
+    const std::uint64_t lists = std::ranges::count_if(source.arrays, &ArraySpec::varies);
+    if (lists == 0) continue;
+    const std::uint64_t fit = kMostListsInFile / lists * trains_per_due(settings, source);
+    settings.trains_per_file = std::clamp<std::uint64_t>(fit, 1, settings.trains_per_file);
+  }
 }
 
 std::size_t large_bytes(const Readings& readings) {

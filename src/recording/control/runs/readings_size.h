@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "catalog/range_size.h"
 #include "catalog/run.h"
 
@@ -11,6 +13,9 @@ inline constexpr std::size_t kShortValueBytes = 256;  // Any longer array or tex
 
 // Lowers `trains_per_file` to most_trains_in_range().
 void make_room_for(std::size_t bytes_per_train, RunSettings& settings);
+
+// Lowers it so that a file of each source can be sealed in little memory.
+void make_room_for(const std::vector<SourceSpec>& sources, RunSettings& settings);
 
 // Of its arrays and long texts.
 std::size_t large_bytes(const Readings& readings);

@@ -165,6 +165,7 @@ std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
     settings.processing = Processing::raw;  // It keeps its constants, so photons can be counted.
   }
   make_room_for(settings.frames() * FrameResults::kMostBytesPerFrame, settings);
+  make_room_for(start.sources, settings);
   if (devices_ != nullptr) {
     devices_->advance(view_.hall_time());
     make_room_for(devices_->bytes_per_train(), settings);
