@@ -12,7 +12,6 @@ namespace {
 constexpr std::uint8_t kNowhere = 0xff;  // The train was lost, or has no home yet.
 constexpr std::uint8_t kMissing = 0xfe;  // The piece has to be rebuilt.
 constexpr std::int64_t kReluctance = 8;  // What a move costs if a node without room takes part.
-constexpr std::int64_t kWorthAFile = 8;  // Fewer pieces than this are moved instead.
 
 // Rows of the range, from `begin` to before `end`.
 struct Span {

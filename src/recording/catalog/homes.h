@@ -9,6 +9,9 @@
 
 namespace trainline {
 
+// Fewer of a module's pieces on one node than this get no file there, and are moved instead.
+inline constexpr unsigned kWorthAFile = 8;
+
 // What the nodes of a range's next placement can take.
 struct Offers {
   StorageSet nodes;

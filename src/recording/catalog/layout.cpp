@@ -13,6 +13,8 @@
 namespace trainline {
 namespace {
 
+constexpr std::uint64_t kParkingStint = 16;  // Trains.
+
 unsigned rounded_up(unsigned count, unsigned divisor) { return (count + divisor - 1) / divisor; }
 
 // Counts the pieces of one train that each node, and each failure group, has been given.
@@ -220,10 +222,12 @@ Layout fit_to(const RunSettings& run, Layout wanted, StorageSet nodes, StorageSe
                               ? 0
                               : std::max(rounded_up(run.shape.modules, loads.groups() - losses),
                                          rounded_up(wanted.parity.size(), losses));
+  // A displaced module changes its node now and then, so that no node gets it for a long time.
+  const std::uint64_t stint = raw(train) / run.beat.step / kParkingStint;
   for (unsigned module = 0; module < wanted.modules.size(); ++module) {
     std::uint8_t& node = wanted.modules[module];
     if (nodes.contains(node)) continue;
-    node = loads.give_to_lightest(module, takers, places == 0 ? run.shape.modules : places);
+    node = loads.give_to_lightest(module + stint, takers, places == 0 ? run.shape.modules : places);
   }
   if (losses == 0) return {.modules = std::move(wanted.modules)};
 
@@ -245,6 +249,15 @@ Layout fit_to(const RunSettings& run, Layout wanted, StorageSet nodes, StorageSe
   check(loads.most() <= most, "no group has more than its share of the parity makes up for");
   add_parity_for_further_aims(run, nodes, takers, train, wanted);
   return wanted;
+}
+
+StorageSet nodes_of(const StorageTable& table) {
+  StorageSet nodes;
+  for (const unsigned node : table.modules) nodes.insert(node);
+  for (unsigned node = 0; node < table.parity_turns.size(); ++node) {
+    if (table.parity_turns[node] != 0) nodes.insert(node);
+  }
+  return nodes;
 }
 
 Layout landed_layout(const RunSettings& run, const Verdict& verdict) {

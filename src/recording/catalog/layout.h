@@ -37,6 +37,9 @@ Layout lay_out(const RunSettings& run, StorageSet nodes, TrainId train);
 Layout fit_to(const RunSettings& run, Layout wanted, StorageSet nodes, StorageSet takers,
               TrainId train);
 
+// The nodes that the table gives any piece.
+StorageSet nodes_of(const StorageTable& table);
+
 // Where the train's pieces were when it was saved. A guess if its verdict does not say.
 Layout landed_layout(const RunSettings& run, const Verdict& verdict);
 

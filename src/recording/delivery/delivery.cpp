@@ -19,15 +19,6 @@ constexpr Duration kShortestStep = 20ms;
 // did.
 constexpr int kLagFactor = 3;
 
-StorageSet nodes_of(const StorageTable& table) {
-  StorageSet nodes;
-  for (const unsigned node : table.modules) nodes.insert(node);
-  for (unsigned node = 0; node < table.parity_turns.size(); ++node) {
-    if (table.parity_turns[node] != 0) nodes.insert(node);
-  }
-  return nodes;
-}
-
 }  // namespace
 
 Delivery::Delivery(const Context& context, const RunSettings& settings, PieceKey first,
@@ -233,7 +224,7 @@ bool Delivery::may_spare(StorageSet slow, StorageSet nodes) const {
          (advice != nullptr && can_stand_for(settings_, nodes - slow, nodes_of(*advice)));
 }
 
-// Parity that is on its way to a sound node stays there.
+// A piece that is on its way to a sound node stays there.
 Layout Delivery::wanted_layout(StorageSet nodes) const {
   const StorageTable* advice = table();
   if (advice == nullptr) return lay_out(settings_, nodes, first_.train);
@@ -244,11 +235,10 @@ Layout Delivery::wanted_layout(StorageSet nodes) const {
   if (const RunId id = first_.range.run; is_track(id)) {
     layout = {.modules = {layout.modules[track_index(id) % layout.modules.size()]}};
   }
-  const NodeList& sent = layouts_.empty() ? layout.parity : layouts_.back().parity;
-  for (std::size_t row = 0; row < std::min(sent.size(), layout.parity.size()); ++row) {
-    if (sound.contains(sent[row]) && pieces_.contains(parity_part(row))) {
-      layout.parity[row] = sent[row];
-    }
+  for (const Part part : pieces_ | std::views::keys) {
+    const auto sent = layouts_.empty() ? std::nullopt : layouts_.back().node_of(part);
+    if (!sent || !sound.contains(*sent) || !layout.node_of(part)) continue;
+    (part.kind == Part::Kind::parity ? layout.parity : layout.modules)[part.index] = *sent;
   }
   return fit_to(settings_, std::move(layout), nodes, sound, first_.train);
 }

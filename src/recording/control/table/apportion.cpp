@@ -13,12 +13,6 @@ constexpr unsigned kTurns = StorageTable::kTurns;
 // At the beginning of a range, a module moves only to a node with this much more weight.
 constexpr double kWorthAMove = 1.02;
 
-// The most pieces of a train that one failure group may have, with this many rows of parity.
-unsigned places_with(const RunSettings& run, const Allowances& nodes, unsigned rows) {
-  const unsigned losses = tolerance_on(run, takers_in(nodes)).any;
-  return losses == 0 ? run.shape.modules : rows / losses;
-}
-
 // A piece of every train takes `kTurns`.
 unsigned most_turns(const Allowance& node, unsigned places) {
   return static_cast<unsigned>(std::min<double>(node.most, places) * kTurns);
@@ -82,6 +76,11 @@ StorageSet takers_in(const Allowances& nodes) {
 
 std::vector<StorageSet> groups_in(const RunSettings& run, const Allowances& nodes) {
   return failure_groups(run, takers_in(nodes));
+}
+
+unsigned places_with(const RunSettings& run, const Allowances& nodes, unsigned rows) {
+  const unsigned losses = tolerance_on(run, takers_in(nodes)).any;
+  return losses == 0 ? run.shape.modules : rows / losses;
 }
 
 std::optional<unsigned> rows_to_fit(const RunSettings& run, const Allowances& nodes,

@@ -20,6 +20,9 @@ using Allowances = std::map<unsigned, Allowance>;  // By node.
 StorageSet takers_in(const Allowances& nodes);
 std::vector<StorageSet> groups_in(const RunSettings& run, const Allowances& nodes);
 
+// The most pieces of a train that one failure group may have, with this many rows of parity.
+unsigned places_with(const RunSettings& run, const Allowances& nodes, unsigned rows);
+
 // The fewest rows of parity with which a train fits, and a group may have `least` of its pieces.
 // Nothing if it never fits.
 std::optional<unsigned> rows_to_fit(const RunSettings& run, const Allowances& nodes,

@@ -10,10 +10,9 @@ namespace trainline {
 namespace {
 
 constexpr unsigned kTurns = StorageTable::kTurns;
-constexpr double kEasyStrain = 0.8;       // It keeps a node's queue short.
+constexpr double kEasyStrain = StorageSpeeds::kEasyStrain;
 constexpr double kWorthTheirHelp = 1.02;  // Times less strain.
 constexpr double kWorthASwap = 1.05;
-// A slower node would take so long over a piece that it would hold its trains up.
 constexpr double kLeastPiecesATrain = 0.4;
 
 double parity_of(const StorageTable& table, unsigned node) {
@@ -39,9 +38,7 @@ Allowances paced(const RunSettings& run, const Allowances& rooms, const StorageS
                                            : kEasyStrain * speeds.own.at(node);
       double most = std::floor(sound * turns / kTurns) + 1 - 1.0 / kTurns;
       if (speeds.slow.contains(node)) {
-        most = allowance.pace < kLeastPiecesATrain
-                   ? 0
-                   : slow_part * speeds.own.at(node) * turns / kTurns;
+        most = speeds.is_no_help(node) ? 0 : slow_part * speeds.own.at(node) * turns / kTurns;
       }
       allowance.most = std::min(allowance.most, most);
     }
@@ -127,6 +124,10 @@ double StorageSpeeds::greatest_strain(const StorageTable& table) const {
   double most = 0;
   for (unsigned node = 0; node < own.size(); ++node) most = std::max(most, strain(table, node));
   return most;
+}
+
+bool StorageSpeeds::is_no_help(unsigned node) const {
+  return slow.contains(node) && kEasyStrain * own.at(node) < kLeastPiecesATrain;
 }
 
 std::optional<StorageTable> paced_table(const RunSettings& run, const Allowances& rooms,

@@ -9,6 +9,8 @@ namespace trainline {
 
 // The pieces a train with which each storage node would be busy all the time.
 struct StorageSpeeds {
+  static constexpr double kEasyStrain = 0.8;  // It keeps a node's queue short.
+
   double usual = 0;  // Of a sound node.
   PieceSizes sizes;
   std::array<double, StorageSet::kCapacity> own{};
@@ -17,6 +19,8 @@ struct StorageSpeeds {
   // The part of its time that the node needs for what the table gives it.
   [[nodiscard]] double strain(const StorageTable& table, unsigned node) const;
   [[nodiscard]] double greatest_strain(const StorageTable& table) const;
+  // It would take so long over a piece that it would hold its trains up.
+  [[nodiscard]] bool is_no_help(unsigned node) const;
 };
 
 // How many of each train's pieces the table gives to the node, on average.

@@ -1,6 +1,7 @@
 #include "control/table/table_planner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <ranges>
 
@@ -18,9 +19,20 @@ constexpr Duration kRotateAhead = 500ms;  // So that every builder knows in time
 constexpr unsigned kTurnsWorthATable = kTurns / 4;
 constexpr double kWorthMoreParity = 1.5;  // Times less strain.
 constexpr double kWorthPassingOn = 1.5;
+constexpr std::size_t kLeftToRelief = 2;  // Nodes.
 
 StorageTable usual_table(const RunSettings& run) {
   return {.modules = lay_out(run, StorageSet::first(run.storage), TrainId{}).modules};
+}
+
+std::optional<StorageTable> from(std::optional<StorageTable> table, TrainId train) {
+  if (table) table->from = train;
+  return table;
+}
+
+bool says_the_same_of_nodes(const StorageTable& one, const StorageTable& other) {
+  return one.relieved == other.relieved && one.limping == other.limping &&
+         one.trial_turns == other.trial_turns;
 }
 
 bool is_much_like(const StorageTable& one, StorageTable other) {
@@ -31,8 +43,7 @@ bool is_much_like(const StorageTable& one, StorageTable other) {
     shifted += std::abs(turns - other.parity_turns[node]);
   }
   return shifted < 2 * kTurnsWorthATable && one.modules == other.modules &&
-         one.relieved == other.relieved && one.limping == other.limping &&
-         one.trial_turns == other.trial_turns;
+         says_the_same_of_nodes(one, other);
 }
 
 // By the last trains. Parity is as large as a train's largest piece.
@@ -93,25 +104,90 @@ void TablePlanner::on_tick(bool health_has_changed) {
   planned_ = host_.now();
   for (const RunId id : keeper_.catalog().open_runs()) {
     const Run& run = *keeper_.catalog().find(id);
-    std::optional<StorageTable> table = next_table(run);
-    if (!table) continue;
-    table->revision = run.tables.empty() ? 1 : run.tables.back().revision + 1;
-    keeper_.propose({SetTable{id, std::move(*table)}});
+    std::uint32_t revision = run.tables.empty() ? 0 : run.tables.back().revision;
+    std::vector<Command> commands;
+    for (StorageTable& table : next_tables(run)) {
+      table.revision = ++revision;
+      commands.emplace_back(SetTable{id, std::move(table)});
+    }
+    if (!commands.empty()) keeper_.propose(std::move(commands));
   }
 }
 
-std::optional<StorageTable> TablePlanner::next_table(const Run& run) {
-  const auto from = [](std::optional<StorageTable> table, TrainId train) {
-    if (table) table->from = train;
-    return table;
+TrainId TablePlanner::present_train(const Run& run) const {
+  return std::max(run.undecided, newest_train(run, view_.hall_time()));
+}
+
+std::vector<StorageTable> TablePlanner::next_tables(const Run& run) {
+  const auto list = [](const std::optional<StorageTable>& table) {
+    return table ? std::vector{*table} : std::vector<StorageTable>{};
   };
   if (run.tables.empty()) {
-    return from(plan(run, usual_table(run.settings), run.tally.total() == 0), run.first);
+    return list(from(plan(run, usual_table(run.settings), run.tally.total() == 0), run.first));
   }
-  const Beat& beat = run.settings.beat;
-  const TrainId now = std::max(run.undecided, newest_train(run, view_.hall_time()));
   const StorageTable& newest = run.tables.back();
   const std::optional<StorageTable> wanted = plan(run, newest, false);
+  if (wanted && !run.all_decided()) {
+    if (const std::optional<Turns> turns = turns_instead_of(*wanted, run, health_.patients())) {
+      return next_stints(run, *turns, *wanted);
+    }
+  }
+  return list(next_table(run, wanted));
+}
+
+// A hall is built for what a node gets while all work. So a node is taken to manage that, until a
+// queue shows otherwise. The speeds that nodes measure as a run begins are far too low.
+std::optional<Turns> TablePlanner::turns_instead_of(const StorageTable& whole, const Run& run,
+                                                    const StorageHealth::Patients& patients) const {
+  const RunSettings rule = keeper_.catalog().rule_for(run.settings);
+  const double rows = parity_rows(rule, StorageSet::first(rule.storage));
+  const double modules = rule.shape.modules;
+  const double share = std::max(std::ceil(modules / rule.storage),
+                                (modules + rows * sizes_in(run).parity) / rule.storage);
+  StorageSpeeds speeds = speeds_in(run, patients, &SpeedEstimate::hopeful, share);
+  // One or two that cannot are left to be relieved, which also names them.
+  std::vector<unsigned> short_of_it = (view_.working_storage() - speeds.slow).members();
+  std::erase_if(short_of_it, [&](unsigned node) { return speeds.own.at(node) >= share; });
+  if (short_of_it.size() <= kLeftToRelief) {
+    for (const unsigned node : short_of_it) speeds.own.at(node) = share;
+  }
+  return Turns::instead_of(whole, rule, rooms_after(run, run.tables.back(), false), speeds);
+}
+
+std::vector<StorageTable> TablePlanner::next_stints(const Run& run, const Turns& turns,
+                                                    StorageTable wanted) const {
+  const auto trains_in = [&](Duration time) {
+    return (time / run.settings.beat.period + 1) * run.step();
+  };
+  // A node that rests for one stint needs that time for its backlog.
+  std::erase_if(wanted.trial_turns,
+                [&](const auto& trial) { return turns.takers().contains(trial.first); });
+  const StorageTable& newest = run.tables.back();
+  const TrainId unsent = present_train(run) + trains_in(kPlanEvery);
+  // Trains that wait for a node which has just been relieved, or has gone, must hear of it too.
+  const bool is_news =
+      !says_the_same_of_nodes(newest, wanted) || !(nodes_of(newest) - turns.takers()).empty();
+  const TrainId first =
+      is_news ? run.undecided : Turns::next_stint(run, std::max(unsent - 1, newest.from));
+
+  std::vector<StorageTable> tables;
+  for (StorageTable& stint : turns.plan(run, {first, unsent, unsent + trains_in(kRotateAhead)})) {
+    wanted.from = stint.from;
+    wanted.modules = std::move(stint.modules);
+    wanted.parity_turns = std::move(stint.parity_turns);
+    if (tables.empty() ? is_news || !is_much_like(newest, wanted)
+                       : !is_much_like(tables.back(), wanted)) {
+      tables.push_back(wanted);
+    }
+  }
+  return tables;
+}
+
+std::optional<StorageTable> TablePlanner::next_table(const Run& run,
+                                                     const std::optional<StorageTable>& wanted) {
+  const Beat& beat = run.settings.beat;
+  const TrainId now = present_train(run);
+  const StorageTable& newest = run.tables.back();
   if (wanted && !is_much_like(newest, *wanted)) {
     // Trains that wait for a node which has just been relieved must hear of it too.
     const StorageTable& present = *run.table_at(now);
@@ -153,7 +229,8 @@ bool TablePlanner::helps_to_relieve(const StorageHealth::Patients& late, double 
     if (!before || !after || !planned) return false;
     const bool follows_another = patients.size() > late.size();
     const bool adds_parity = follows_another && planned->rows() > before->rows();
-    const double eased = speeds.greatest_strain(*after);
+    const std::optional<Turns> turns = turns_instead_of(*planned, run, patients);
+    const double eased = turns ? turns->strain() : speeds.greatest_strain(*after);
     // Below a strain of 1 it works such a backlog off, while a relief would pass it on.
     const double least =
         std::max({gain * eased, follows_another ? std::min(1.0, kWorthPassingOn * eased) : 0,
@@ -174,10 +251,11 @@ StorageSet TablePlanner::given_spare_pieces() const {
 }
 
 StorageSpeeds TablePlanner::speeds_in(const Run& run, const StorageHealth::Patients& patients,
-                                      double (SpeedEstimate::*figure)(double) const) const {
+                                      double (SpeedEstimate::*figure)(double) const,
+                                      double least_usual) const {
   const double pieces_per_byte_per_s = to_seconds(run.settings.beat.period) /
                                        expected_piece_size(keeper_.catalog(), run.settings, &run);
-  const double usual = health_.usual_speed();
+  const double usual = std::max(health_.usual_speed(), least_usual / pieces_per_byte_per_s);
   StorageSpeeds speeds{.usual = pieces_per_byte_per_s * usual, .sizes = sizes_in(run)};
   for (unsigned node = 0; node < config_.hall.storage; ++node) {
     speeds.own[node] = pieces_per_byte_per_s * (health_.speed_of(node).*figure)(usual);
@@ -200,13 +278,19 @@ Allowances TablePlanner::rooms_in(const Run& run) const {
   return rooms;
 }
 
+Allowances TablePlanner::rooms_after(const Run& run, const StorageTable& before,
+                                     bool may_rotate) const {
+  Allowances rooms = rooms_in(run);
+  if (!may_rotate && view_.draining_storage().empty()) {
+    leave_out_newcomers(config_, keeper_.catalog().rule_for(run.settings), before, rooms);
+  }
+  return rooms;
+}
+
 std::optional<StorageTable> TablePlanner::plan(const Run& run, const StorageTable& before,
                                                bool may_rotate) const {
   const RunSettings settings = keeper_.catalog().rule_for(run.settings);
-  Allowances rooms = rooms_in(run);
-  if (!may_rotate && view_.draining_storage().empty()) {
-    leave_out_newcomers(config_, settings, before, rooms);
-  }
+  const Allowances rooms = rooms_after(run, before, may_rotate);
   const StorageHealth::Patients patients = health_.patients();
   const bool slow_ones_help = std::ranges::any_of(
       before.relieved.members(), [&](unsigned node) { return pieces_of(before, node) > 0; });

@@ -1,16 +1,19 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "control/log/catalog_keeper.h"
 #include "control/table/pacing.h"
 #include "control/table/storage_health.h"
+#include "control/table/turns.h"
 
 namespace trainline {
 
 // The coordinator's choice of where builders send the next pieces. It publishes a new table when a
 // storage node falls behind, recovers, goes away or is nearly full, and moves modules between
-// ranges so that all disks fill together.
+// ranges so that all disks fill together. While whole modules would overload a node, it publishes
+// one for each stint (turns.h).
 class TablePlanner {
  public:
   TablePlanner(Host& host, const Config& config, const HallView& view, const StorageHealth& health,
@@ -27,10 +30,25 @@ class TablePlanner {
   [[nodiscard]] StorageSet given_spare_pieces() const;
 
  private:
-  [[nodiscard]] std::optional<StorageTable> next_table(const Run& run);
+  // In the order of their trains.
+  [[nodiscard]] std::vector<StorageTable> next_tables(const Run& run);
+  // `wanted` is what should follow the run's newest table.
+  [[nodiscard]] std::optional<StorageTable> next_table(const Run& run,
+                                                       const std::optional<StorageTable>& wanted);
+  // They take from `wanted` what it says of slow nodes.
+  [[nodiscard]] std::vector<StorageTable> next_stints(const Run& run, const Turns& turns,
+                                                      StorageTable wanted) const;
+  [[nodiscard]] TrainId present_train(const Run& run) const;
   [[nodiscard]] StorageSpeeds speeds_in(const Run& run, const StorageHealth::Patients& patients,
-                                        double (SpeedEstimate::*figure)(double) const) const;
+                                        double (SpeedEstimate::*figure)(double) const,
+                                        double least_usual = 0) const;
+  // Nothing if `whole` will do.
+  [[nodiscard]] std::optional<Turns> turns_instead_of(
+      const StorageTable& whole, const Run& run, const StorageHealth::Patients& patients) const;
   [[nodiscard]] Allowances rooms_in(const Run& run) const;
+  // Of the nodes that may get pieces after this table.
+  [[nodiscard]] Allowances rooms_after(const Run& run, const StorageTable& before,
+                                       bool may_rotate) const;
   // Nothing if too few storage nodes can take a train.
   [[nodiscard]] std::optional<StorageTable> plan(const Run& run, const StorageTable& before,
                                                  bool may_rotate) const;
