@@ -103,6 +103,31 @@ TEST_P(Overload, OfStoragePortsWastesNoBytesWhenMemoryIsAmple) {
   overload(Role::storage, plan);
 }
 
+// The front-ends' links have room for half as much again, and copies would fill it.
+TEST_P(Overload, OfStoragePortsIsNotFedWithCopies) {
+  const PureNoise noise;
+  Plan plan = model();
+  const Shape shape = plan.config.detector.shape;
+  const double period_s = to_seconds(plan.config.detector.beat.period);
+  plan.byte_time = from_seconds(0.65 * period_s / static_cast<double>(shape.fragment_bytes()));
+  Hall& hall = open(plan);
+  // Four modules and two rows of parity go to four nodes.
+  for (const NodeId node : all(Role::storage)) {
+    hall.machine(node).byte_time = from_seconds(to_seconds(plan.byte_time) / 0.65 * 1.2 / 1.5);
+  }
+  double sent = 0;
+  hall.network.tap = [&](NodeId /*from*/, NodeId /*to*/, const Message& message) {
+    if (const auto* pull = std::get_if<Pull>(&message)) sent += pull->size;
+    return true;
+  };
+  const auto& run = start(kTrains);
+  until([&] { return run.all_decided(); });
+  hall.network.tap = nullptr;
+  EXPECT_EQ(run.tally.complete, kTrains);
+  EXPECT_GT(longest_wait(run), 2 * hall.config.detector.buffer) << "there was no overload";
+  EXPECT_LT(sent / static_cast<double>(run.stored_bytes), 1.1);
+}
+
 TEST_P(Overload, OfOneFrontendsPortCostsOnlyWhatItCannotCarry) {
   Plan plan = model();
   plan.config.network.port_queue_bytes = 256;  // As in the hall, a small part of a fragment.

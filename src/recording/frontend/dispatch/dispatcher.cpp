@@ -88,7 +88,8 @@ Dispatcher::Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer,
       log_(log),
       reach_(buffer.reach()),
       board_(host, config, buffer.index()),
-      pace_(host, config, board_.bunch_time()) {}
+      pace_(host, config, board_.bunch_time()),
+      modules_(config.detector.shape.modules) {}
 
 void Dispatcher::on_tick(bool readouts_lag, bool catalog_works) {
   reach_.watch_links();
@@ -96,6 +97,7 @@ void Dispatcher::on_tick(bool readouts_lag, bool catalog_works) {
   board_.note_round(host_.now() - std::exchange(ticked_, host_.now()), host_.now() - next_tick_);
   if (!catalog_works) catalog_failed_at_ = host_.now();
   pace_.set_period(buffer_.period());
+  quickest_ = board_.quickest().value_or(0ns);
   pressed_ = readouts_lag || buffer_.pressed();
   for (const unsigned builder : buffer_.index().claimed() | std::views::keys) hearing_of(builder);
   sweep();
@@ -147,7 +149,8 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
   const Instant now = host_.now();
   const bool crossed_offer = fragment.search.offered_to == builder;
   if (crossed_offer) fragment.search.offered_to.reset();
-  if (fragment.search.last_offered_to == builder) {
+  const bool is_own_offer = fragment.search.last_offered_to == builder;
+  if (is_own_offer) {
     pace_.note_answer(now - fragment.search.offered_at);
     board_.note_answer(builder, now - fragment.search.offered_at);
     fragment.search.last_offered_to.reset();
@@ -170,6 +173,7 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
     claimant.since = now;
     claimant.assigned = claim.assignment;
     pace_.note_claim();
+    if (claim.copy && !is_own_offer) pay_for_copy();
     fragment.search.tried.insert(builder);
     fragment.search.due_since.reset();
   }
@@ -299,7 +303,9 @@ void Dispatcher::on_link(unsigned builder, bool up) {
 void Dispatcher::on_saved(TrainKey train, const Verdict& verdict) {
   chooser_ = verdict.reason == Reason::frontend_silent ? verdict.present().lowest() : 0;
   std::optional<Duration> time;
-  if (Fragment* fragment = buffer_.find(train)) {
+  Fragment* fragment = buffer_.find(train);
+  earn_copies(fragment);
+  if (fragment != nullptr) {
     const auto first = std::ranges::find_if(fragment->claimants,
                                             [](const auto& it) { return !it.second.claim.copy; });
     if (first != fragment->claimants.end()) {
@@ -308,6 +314,23 @@ void Dispatcher::on_saved(TrainKey train, const Verdict& verdict) {
     }
   }
   pace_.note_stored(time);
+}
+
+// This front-end's link is taken to be as fast as the quickest builder's.
+void Dispatcher::earn_copies(const Fragment* saved) {
+  const Duration lifetime = buffer_.lifetime();
+  const double period = to_seconds(buffer_.period());
+  const bool in_good_time = saved != nullptr && saved->state == Fragment::State::present &&
+                            host_.now() - saved->since < lifetime / kMargin;
+  allowance_.note_saved(in_good_time, to_seconds(quickest_) / modules_ / period,
+                        to_seconds(lifetime) / period);
+}
+
+// While nothing is being stored, copies take no bandwidth that would get a train saved.
+bool Dispatcher::can_afford_copy() const { return allowance_.has_some() || pace_.has_stalled(); }
+
+void Dispatcher::pay_for_copy() {
+  if (!pace_.has_stalled()) allowance_.note_copy();
 }
 
 void Dispatcher::answer(unsigned builder, TrainKey train, const Fragment& fragment) {
@@ -658,7 +681,8 @@ Dispatcher::Need Dispatcher::need_of(TrainKey train, Fragment& fragment) {
   const bool is_sole = live < 2 && fragment.holders() == 1 && !fragment.stored;
   if (!is_sole || !leader.entered) return {};
   return need(Plight::held_by_one, Purpose::copy,
-              !pressed_ && pace_.may_be_unsaved(*leader.entered, deadline_of(fragment, all)));
+              !pressed_ && can_afford_copy() &&
+                  pace_.may_be_unsaved(*leader.entered, deadline_of(fragment, all)));
 }
 
 // Whether another attempt by the chosen builder is worth the bandwidth.
@@ -719,6 +743,7 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Purpose want) {
   fragment.search.offered_at = now;
   board_.note_offer(choice->builder, train.train);
   if (is_first) pace_.note_offer();
+  if (want == Purpose::copy) pay_for_copy();
   send_offer(choice->builder, train, fragment, kind);
   return true;
 }

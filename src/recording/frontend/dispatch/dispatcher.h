@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "frontend/dispatch/copy_allowance.h"
 #include "frontend/dispatch/fragment_buffer.h"
 #include "frontend/dispatch/hall_pace.h"
 #include "frontend/dispatch/quote_board.h"
@@ -70,6 +71,9 @@ class Dispatcher {
   void review_claims(TrainKey train, Fragment& fragment, std::optional<unsigned> renewed = {});
   void on_stored(unsigned builder, const Claim& claim, Fragment& fragment);
   void note_intake(Claimant& claimant);
+  void earn_copies(const Fragment* saved);
+  [[nodiscard]] bool can_afford_copy() const;
+  void pay_for_copy();
   void weigh_promise(TrainKey train, Claimant& claimant) const;
   [[nodiscard]] Duration longest_attempt() const;
   [[nodiscard]] bool is_late(const Fragment& fragment, const Claimant& claimant) const;
@@ -106,6 +110,9 @@ class Dispatcher {
   Reach& reach_;
   QuoteBoard board_;
   HallPace pace_;
+  CopyAllowance allowance_;
+  unsigned modules_;
+  Duration quickest_{};  // A train's time to enter the quickest builder. Zero if it is not known.
 
   std::vector<TrainKey> bunch_;  // Read out, and waiting for the rest of their bunch.
   bool pressed_ = false;

@@ -64,12 +64,19 @@ Duration HallPace::longest_attempt(Duration otherwise) const {
   return std::max(ScheduleTimes::kMargin * usual, times_.lease);
 }
 
-bool HallPace::may_be_unsaved(Instant entered, Instant deadline) const {
+Duration HallPace::longest_storing() const {
   const Duration usual = storing_time_.get().value_or(times_.takeover);
-  const Duration longest = std::max(from_seconds(to_seconds(usual) * kUnusual), times_.takeover);
+  return std::max(from_seconds(to_seconds(usual) * kUnusual), times_.takeover);
+}
+
+bool HallPace::may_be_unsaved(Instant entered, Instant deadline) const {
   const Instant now = host_.now();
-  return std::max(entered + longest, now + (now - entered)) > deadline ||
-         none_stored_since_.value_or(now) + longest < now;
+  return std::max(entered + longest_storing(), now + (now - entered)) > deadline || has_stalled();
+}
+
+bool HallPace::has_stalled() const {
+  const Instant now = host_.now();
+  return none_stored_since_.value_or(now) + longest_storing() < now;
 }
 
 }  // namespace trainline

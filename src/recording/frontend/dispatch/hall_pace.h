@@ -44,6 +44,8 @@ class HallPace {
   // Whether a train that entered its builder at `entered` may still be unsaved at `deadline`:
   // trains usually take that long, or it will if it needs as long again, or none is being stored.
   [[nodiscard]] bool may_be_unsaved(Instant entered, Instant deadline) const;
+  // Trains have gone in, and for unusually long none has been stored.
+  [[nodiscard]] bool has_stalled() const;
   // An attempt that takes longer than this from its claim to its verdict is a *straggler*: another
   // builder could have made up for it by then. Until a train has gone in, it is `otherwise`.
   [[nodiscard]] Duration longest_attempt(Duration otherwise) const;
@@ -56,6 +58,8 @@ class HallPace {
   [[nodiscard]] bool is_catching_up() const { return sending_until_ > host_.now() + burst_; }
 
  private:
+  [[nodiscard]] Duration longest_storing() const;
+
   Host& host_;
   ScheduleTimes times_;
   Duration period_;

@@ -72,19 +72,23 @@ Duration QuoteBoard::silence(unsigned builder) const {
   return host_.now() - entries_.at(builder).quoted;
 }
 
+std::optional<Duration> QuoteBoard::quickest() const {
+  const Instant now = host_.now();
+  std::optional<Duration> least;
+  for (const Entry& entry : entries_) {
+    if (now - entry.quoted < ScheduleTimes::kMemory && entry.quote.train_time) {
+      least = std::min(least.value_or(Duration::max()), *entry.quote.train_time);
+    }
+  }
+  return least;
+}
+
 // A builder that has not measured itself lately is hoped to be quick, so that it gets a train to
 // measure itself on.
 Duration QuoteBoard::hoped_train_time(Duration keep) const {
-  const Instant now = host_.now();
   // The longest that would leave time for a second attempt, and let the builders keep up.
-  constexpr int kMargin = ScheduleTimes::kMargin;
-  Duration hoped = std::min(keep / 2 / kMargin, period_ * count_);
-  for (const Entry& entry : entries_) {
-    if (now - entry.quoted < ScheduleTimes::kMemory && entry.quote.train_time) {
-      hoped = std::min(hoped, *entry.quote.train_time);
-    }
-  }
-  return hoped;
+  const Duration enough = std::min(keep / 2 / ScheduleTimes::kMargin, period_ * count_);
+  return std::min(enough, quickest().value_or(enough));
 }
 
 // A small train that queues in a builder costs claims at every front-end, and unanswered offers

@@ -63,6 +63,8 @@ class QuoteBoard {
     return period_ * static_cast<Duration::rep>(bunch_ - 1 - raw(train) / step_ % bunch_);
   }
 
+  // The shortest time for a train that any builder has quoted lately.
+  [[nodiscard]] std::optional<Duration> quickest() const;
   // Since the builder's last quote.
   [[nodiscard]] Duration silence(unsigned builder) const;
 
