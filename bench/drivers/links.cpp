@@ -104,6 +104,7 @@ int main(int argc, char** argv) {
   app.add_option("--window", load.window, "Pulls under way to each sender");
   app.add_option("--seconds", load.seconds);
   app.add_option("--base-port", config.hall.base_port);
+  app.add_flag("--shared-memory", config.hall.shared_memory);
   CLI11_PARSE(app, argc, argv);
 
   spdlog::set_level(spdlog::level::warn);

@@ -62,6 +62,7 @@ void read_hall(Section& section, const fs::path& folder, HallConfig& hall) {
   section.read("control", hall.control, 1, kMaxControl);
   section.read("device_servers", hall.device_servers, 0, kMaxDeviceServers);
   hall.redundancy = section.flag("redundancy").value_or(hall.redundancy);
+  hall.shared_memory = section.flag("shared_memory").value_or(hall.shared_memory);
   read_tolerances(section, hall);
   read_bytes(section, "builder_memory_gb", hall.builder_memory_bytes, kGiga, 1e-6, 1e5);
   read_bytes(section, "storage_memory_gb", hall.storage_memory_bytes, kGiga, 1e-6, 1e5);

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "net/frame_signer.h"
+#include "net/loans.h"
 #include "protocol/messages.h"
 
 namespace trainline::net {
@@ -28,6 +29,11 @@ class Inbox {
     // As Node::landing.
     virtual Bytes landing(const Message& message, std::size_t size) = 0;
     virtual void deliver(const Message& message, const Bytes& payload) = 0;
+    // As in Borrower. A sink that accepts no offer can take no loan.
+    virtual void on_loan_offer(const LoanOffer& /*offer*/) {}
+    virtual bool take_loan(std::uint64_t /*address*/, std::span<std::byte> /*payload*/) {
+      return false;
+    }
   };
 
   Inbox(Sink& sink, Limits limits, std::optional<FrameSigner> signer = {})
@@ -56,6 +62,7 @@ class Inbox {
   std::size_t body_filled_ = 0;
   std::optional<Message> message_;
   std::size_t payload_bytes_ = 0;
+  FrameKind kind_ = FrameKind::plain;
 };
 
 }  // namespace trainline::net

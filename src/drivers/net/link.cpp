@@ -1,5 +1,7 @@
 #include "net/link.h"
 
+#include <fmt/core.h>
+
 #include <boost/asio/post.hpp>
 
 namespace trainline::net {
@@ -8,6 +10,13 @@ namespace {
 constexpr std::size_t kWorthWaitingFor = 32 << 10;
 constexpr std::size_t kLongestWait = 512 << 10;
 constexpr std::size_t kBytesPerTurn = 512 << 10;
+// Below this, TCP costs no more, since the message has to go that way anyway.
+constexpr std::size_t kWorthLending = 16 << 10;
+
+template <class Value>
+std::string text_of(const Value& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
 
 std::array<asio::mutable_buffer, 2> space_in(Inbox& inbox) {
   const auto [body, window] = inbox.space();
@@ -33,7 +42,7 @@ void Link::start() {
 void Link::send(Outbox::Frame frame) {
   if (overflowed_) return;  // Nothing may follow a gap.
   if (!frame.payload.empty()) watch_.on_payload();
-  if (!outbox_.push(std::move(frame))) {
+  if (!push(std::move(frame))) {
     overflowed_ = true;
     asio::post(socket_.get_executor(),
                [self = shared_from_this()] { self->fail("its send queue overflowed"); });
@@ -42,10 +51,60 @@ void Link::send(Outbox::Frame frame) {
   }
 }
 
+bool Link::push(Outbox::Frame frame) {
+  if (borrowed_bytes_ == nullptr || frame.payload.size() < kWorthLending)
+    return outbox_.push(std::move(frame));
+  // Most links carry payloads only one way, and some none at all.
+  if (!std::exchange(has_offered_, true)) {
+    lender_ = Lender::create(name_of_connection(true));
+    if (lender_ &&
+        !outbox_.push({.message = text_of(lender_->offer()), .kind = FrameKind::loan_offer}))
+      return false;
+  }
+  if (!lender_ || !lender_->is_accepted()) return outbox_.push(std::move(frame));
+  const std::string message = std::string(frame.message) + text_of(lender_->lend(frame.payload));
+  frame.message = message;
+  frame.kind = FrameKind::lent;
+  return lender_->lent_bytes() <= Outbox::kMaxPayloadBytes && outbox_.push(std::move(frame));
+}
+
+// Both ends give one direction the same name.
+std::string Link::name_of_connection(bool is_outward) const {
+  ErrorCode closed;
+  std::array ends{socket_.local_endpoint(closed), socket_.remote_endpoint(closed)};
+  if (!is_outward) std::swap(ends[0], ends[1]);
+  return fmt::format("{}:{} {}:{}", ends[0].address().to_string(), ends[0].port(),
+                     ends[1].address().to_string(), ends[1].port());
+}
+
+void Link::collect_loans() {
+  if (lender_) lender_->collect();
+}
+
+void Link::on_loan_offer(const LoanOffer& offer) {
+  if (borrowed_bytes_ == nullptr || borrower_) return;
+  borrower_ = Borrower::accept(offer, name_of_connection(false));
+}
+
+bool Link::take_loan(std::uint64_t address, std::span<std::byte> payload) {
+  if (!borrower_ || !borrower_->take(address, payload)) return false;
+  *borrowed_bytes_ += payload.size();
+  return true;
+}
+
+// TCP times round trips by the windows that fill, and messages alone fill none.
+Host::Path Link::path() {
+  Host::Path path = path_of(socket_.native_handle());
+  if (borrower_) path.loaded_round_trip = path.round_trip;
+  return path;
+}
+
 void Link::close() {
   reset(socket_);
   inbox_.reset();
   outbox_ = {};
+  lender_.reset();
+  borrower_.reset();
 }
 
 void Link::finish() {

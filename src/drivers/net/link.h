@@ -6,6 +6,7 @@
 
 #include "net/inbox.h"
 #include "net/link_watch.h"
+#include "net/loans.h"
 #include "net/outbox.h"
 #include "net/sockets.h"
 #include "net/tcp_info.h"
@@ -26,6 +27,11 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
 
   Link(Owner& owner, NodeId peer, Connection connection, Inbox::Limits limits);
 
+  // For a bulk connection within one machine: payloads are lent, where the peer can take them so.
+  // What this end takes so is added to `borrowed_bytes`.
+  void share_memory(std::uint64_t& borrowed_bytes) { borrowed_bytes_ = &borrowed_bytes; }
+  // Call it often, so that lent payloads are not kept for long.
+  void collect_loans();
   void start();
   // All that is sent in one turn of the loop goes out together.
   void send(Outbox::Frame frame);
@@ -37,7 +43,7 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
   // Whether something has just come on this link from the machine at the far end of `other`.
   [[nodiscard]] bool hears_machine_of(const Link& other);
   [[nodiscard]] std::uint64_t messages_received() const { return messages_received_; }
-  [[nodiscard]] Host::Path path() { return path_of(socket_.native_handle()); }
+  [[nodiscard]] Host::Path path();
   void limit_window(std::size_t bytes) { clamp_window(socket_.native_handle(), bytes); }
 
   // Both let go of every buffer. finish() first writes what the socket takes without waiting.
@@ -47,6 +53,10 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
  private:
   Bytes landing(const Message& message, std::size_t size) override;
   void deliver(const Message& message, const Bytes& payload) override;
+  void on_loan_offer(const LoanOffer& offer) override;
+  bool take_loan(std::uint64_t address, std::span<std::byte> payload) override;
+  [[nodiscard]] bool push(Outbox::Frame frame);
+  [[nodiscard]] std::string name_of_connection(bool is_outward) const;
   void read();
   void take_turn(ErrorCode error, std::size_t size);
   void wake_at(std::size_t bytes);
@@ -60,6 +70,10 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
   std::optional<Inbox> inbox_;  // None once closed.
   Outbox outbox_;
   LinkWatch watch_;
+  std::uint64_t* borrowed_bytes_ = nullptr;  // Null unless it shares memory.
+  bool has_offered_ = false;
+  std::unique_ptr<Lender> lender_;
+  std::unique_ptr<Borrower> borrower_;
   std::uint64_t messages_received_ = 0;
   std::size_t wake_at_ = 1;
   bool writing_ = false;  // A call of write() is on its way.

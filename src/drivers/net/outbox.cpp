@@ -24,13 +24,12 @@ bool Outbox::push(Frame frame) {
   std::string signed_message;
   if (signer_) {
     frame.message = signed_message =
-        signer_->sign(frame.message, frame.payload.span(), frame.signs_payload);
+        signer_->sign(frame.message, frame.payload.span(), frame.signs_payload, frame.kind);
     if (frame.signs_payload) frame.checked = false;  // A change would now cost the link.
   }
   const std::string_view message = frame.message;
-  Bytes payload = std::move(frame.payload);
-  const FramePrefix prefix{static_cast<std::uint32_t>(message.size()),
-                           static_cast<std::uint32_t>(payload.size())};
+  const FramePrefix prefix = FramePrefix::of(frame.kind, message.size(), frame.payload.size());
+  Bytes payload = frame.kind == FrameKind::plain ? std::move(frame.payload) : Bytes{};
   const std::size_t head_bytes = sizeof prefix + message.size();
   if (message_bytes_ + head_bytes > kMaxMessageBytes ||
       payload_bytes_ + payload.size() > kMaxPayloadBytes) {

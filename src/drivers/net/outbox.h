@@ -26,6 +26,7 @@ class Outbox {
     // Its receiver would notice if the payload's memory were reused too early (splicer.h).
     bool checked = false;
     bool signs_payload = true;
+    FrameKind kind = FrameKind::plain;  // No other kind's payload is queued.
   };
 
   Outbox() = default;

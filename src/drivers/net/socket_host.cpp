@@ -211,6 +211,7 @@ class SocketHost::Loop final : public net::Link::Owner {
     if (adopt_roster(config_)) follow_roster();
     if (listener_) listener_->poll(time);
     break_faulty_links();
+    for (const auto& [id, peer] : peers_) peer.for_bulk().collect_loans();
     if (time - trimmed_ >= kTrimEvery) {
       trimmed_ = time;
       workers_.offload(Pool::read, trim_recycled_buffers, {});
@@ -261,6 +262,9 @@ class SocketHost::Loop final : public net::Link::Owner {
     if (connections.bulk) {
       net::widen_send_buffer(connections.bulk->socket.native_handle());
       open(std::move(*connections.bulk));
+      if (config_.hall.shared_memory && same_host(config_, self_, peer)) {
+        links.back()->share_memory(shared_bytes_);
+      }
     }
     spdlog::debug("link to {} is up", node_name(peer));
     node_->on_link(peer, true);
@@ -324,6 +328,7 @@ class SocketHost::Loop final : public net::Link::Owner {
         {"uptime_s", to_seconds(std::chrono::steady_clock::now() - born_)},
         {"cpu_s", static_cast<double>(std::clock()) / CLOCKS_PER_SEC},
     };
+    if (config_.hall.shared_memory) status["shared_memory_bytes"] = shared_bytes_;
     node_->describe(status);
     if (const std::string split = find_split(); !split.empty()) {
       status["warnings"].push_back("The hall is split: " + split + ".");
@@ -366,6 +371,7 @@ class SocketHost::Loop final : public net::Link::Owner {
   net::Workers workers_{context_};
   std::optional<net::Listener> listener_;
   std::map<NodeId, net::Dialer> dialers_;
+  std::uint64_t shared_bytes_ = 0;  // Received through shared memory.
   std::map<NodeId, Peer> peers_;
   std::deque<std::pair<Message, Bytes>> to_self_;
   std::uint64_t news_identity_ = 0;  // Of the last roster that was taken.

@@ -44,10 +44,28 @@ std::string objection_to_caller(const Hello& hello, const Config& config, NodeId
 // Why the sender of `call` refuses the answer to it. Empty if it does not.
 std::string objection_to_answer(const Hello& hello, const Hello& call);
 
+// All but the first are for nodes of one machine (loans.h).
+enum class FrameKind : std::uint8_t {
+  plain,
+  lent,        // The payload is not on the connection. The message ends with its address.
+  loan_offer,  // A LoanOffer stands in the message's place.
+};
+
 // After the hellos come frames: this prefix, the encoded message, the payload.
 struct FramePrefix {
-  std::uint32_t message_bytes = 0;
+  static constexpr unsigned kKindShift = 29;
+
+  std::uint32_t message_bytes = 0;  // Its top bits are the frame's kind.
   std::uint32_t payload_bytes = 0;
+
+  static FramePrefix of(FrameKind kind, std::size_t message_bytes, std::size_t payload_bytes) {
+    return {static_cast<std::uint32_t>(message_bytes | std::size_t{raw(kind)} << kKindShift),
+            static_cast<std::uint32_t>(payload_bytes)};
+  }
+  [[nodiscard]] FrameKind kind() const {
+    return static_cast<FrameKind>(message_bytes >> kKindShift);
+  }
+  [[nodiscard]] std::size_t message_size() const { return message_bytes % (1U << kKindShift); }
 };
 
 }  // namespace trainline::net

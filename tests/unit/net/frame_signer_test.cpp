@@ -17,6 +17,7 @@ TEST(FrameSigner, NoticesEveryAlteredByte) {
     EXPECT_FALSE(FrameSigner("key").open(sent.substr(0, at), payload.size()));
   }
   EXPECT_FALSE(FrameSigner("key").open(sent, payload.size() + 1));
+  EXPECT_FALSE(FrameSigner("key").open(sent, payload.size(), FrameKind::lent));
   EXPECT_FALSE(FrameSigner("another key").open(sent, payload.size()));
 
   FrameSigner receiver("key");
