@@ -328,8 +328,8 @@ class SocketHost::Loop final : public net::Link::Owner {
         {"uptime_s", to_seconds(std::chrono::steady_clock::now() - born_)},
         {"cpu_s", static_cast<double>(std::clock()) / CLOCKS_PER_SEC},
     };
-    if (config_.hall.shared_memory) status["shared_memory_bytes"] = shared_bytes_;
     node_->describe(status);
+    if (config_.hall.shared_memory) status["shared_memory_bytes"] = shared_bytes_;
     if (const std::string split = find_split(); !split.empty()) {
       status["warnings"].push_back("The hall is split: " + split + ".");
     }
