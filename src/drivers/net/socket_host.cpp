@@ -216,6 +216,7 @@ class SocketHost::Loop final : public net::Link::Owner {
     if (adopt_roster(config_)) follow_roster();
     if (listener_) listener_->poll(time);
     break_faulty_links();
+    for (const auto& [id, peer] : peers_) peer.for_bulk().collect_loans();
     if (time - trimmed_ >= kTrimEvery) {
       trimmed_ = time;
       workers_.offload(Pool::read, trim_recycled_buffers, {});
@@ -266,6 +267,9 @@ class SocketHost::Loop final : public net::Link::Owner {
     if (connections.bulk) {
       net::widen_send_buffer(connections.bulk->socket.native_handle());
       open(std::move(*connections.bulk));
+      if (config_.hall.shared_memory && same_host(config_, self_, peer)) {
+        links.back()->share_memory(shared_bytes_);
+      }
     }
     spdlog::debug("link to {} is up", node_name(peer));
     node_->on_link(peer, true);
@@ -341,6 +345,7 @@ class SocketHost::Loop final : public net::Link::Owner {
     };
     net::ProcessMeter::describe(status);
     node_->describe(status);
+    if (config_.hall.shared_memory) status["shared_memory_bytes"] = shared_bytes_;
     if (const std::string split = find_split(); !split.empty()) {
       status["warnings"].push_back("The hall is split: " + split + ".");
     }
@@ -383,6 +388,7 @@ class SocketHost::Loop final : public net::Link::Owner {
   net::Workers workers_{context_};
   std::optional<net::Listener> listener_;
   std::map<NodeId, net::Dialer> dialers_;
+  std::uint64_t shared_bytes_ = 0;  // Received through shared memory.
   std::map<NodeId, Peer> peers_;
   std::deque<std::pair<Message, Bytes>> to_self_;
   std::uint64_t news_identity_ = 0;  // Of the last roster that was taken.
