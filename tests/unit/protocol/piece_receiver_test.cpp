@@ -66,6 +66,34 @@ TEST_F(ClientsReceiver, HandsALargePieceOnOnlyOnceAnotherThreadHasCheckedIt) {
   }
 }
 
+// It was asked twice, and offers the piece in steps again, just as the last bytes are pulled.
+TEST_F(ClientsReceiver, ASenderThatBeginsAgainOwesNoBytesThatItHasTakenBack) {
+  const std::string piece(136, 'x');
+  const auto offer = [&](std::uint32_t size) {
+    const PieceInfo info{{}, {size, digest_of(Bytes::copy_of(piece)).crc}};
+    receiver.on_message(kNode, PieceOffer{info, 136, size == 136}, {});
+  };
+  const auto answer_pulls = [&](std::uint32_t offered) {
+    for (; !host.pulls.empty(); host.pulls.pop_front()) {
+      const PiecePull pull = host.pulls.front();
+      pull.answer(offered, [&](std::uint32_t offset, std::size_t size) {
+        receiver.on_message(kNode, PieceData{{}, offset},
+                            Bytes::copy_of(piece.substr(offset, size)));
+        return size;
+      });
+    }
+  };
+  offer(128);
+  answer_pulls(128);
+  offer(136);
+  offer(128);
+  answer_pulls(128);
+  offer(136);
+  answer_pulls(136);
+  EXPECT_EQ(ended, std::vector{piece});
+  EXPECT_EQ(receiver.bytes_in_flight(), 0U);
+}
+
 TEST_F(ClientsReceiver, ALateChecksumDoesNotVouchForTheNextTransfer) {
   transfer(whole);
   receiver.on_link(kNode, false);

@@ -174,6 +174,13 @@ void PieceReceiver::receive(NodeId from, const PieceOffer& offer) {
     return;
   }
   Transfer& transfer = transfers_.try_emplace(id).first;
+  // A sender that is asked twice begins again, and may have dropped what was granted beyond this.
+  // Were those bytes still owed, it would count as silent, and be granted nothing ever after.
+  if (size < transfer.offer.info.digest.size && !transfer.is_summing) {
+    grants_.forget(from, id.first);
+    transfer.received = {};
+    transfer.summed = 0;
+  }
   transfer.offer = offer;
   if (!transfer.buffer.empty()) {
     advance(id, transfer);
