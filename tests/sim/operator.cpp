@@ -116,8 +116,11 @@ Fault mount_foreign_folders(Hall& hall, StorageSet nodes, Change change) {
 }
 
 Fault mount_late(Hall& hall, StorageSet nodes) {
-  return cover(hall, nodes, "empty", Change::at_rest, Change::under_the_nodes,
-               [](unsigned /*node*/) { return Disk::Image{}; });
+  Fault fault = cover(hall, nodes, "empty", Change::at_rest, Change::under_the_nodes,
+                      [](unsigned /*node*/) { return Disk::Image{}; });
+  // An empty folder looks like a new disk. A loss that a node has just found in it is still noted.
+  fault.heals_within = 100ms;
+  return fault;
 }
 
 Fault mount_old_folders(Hall& hall, StorageSet nodes, const std::vector<Disk::Image>& backup,

@@ -2,6 +2,7 @@
 
 #include "sim/operator.h"
 
+#include "catalog/damage.h"
 #include "sim/script.h"
 
 namespace trainline::sim {
@@ -51,6 +52,28 @@ TEST_P(Operator, ANodeThatKeepsAnotherHallsFolderHasItsShareRebuiltElsewhere) {
   second.heal();
   fault.heal();
   rest();
+}
+
+// Their own folders may come back at any moment, even as a note of the loss is on its way.
+TEST_P(Operator, OldFoldersAreNoProofThatTrainsAreLost) {
+  Hall& hall = open_with_four();
+  std::vector<Disk::Image> backup;
+  for (const Disk& disk : hall.disks) backup.push_back(disk.image());
+  const trainline::Run& run = start(4);
+  rest();
+  const StorageSet old = StorageSet::first(3);
+  for (const Change change : {Change::under_the_nodes, Change::at_rest}) {
+    const Fault fault = mount_old_folders(hall, old, backup, change);
+    hall.wait(hall.config.recovery.patience / 2);
+    EXPECT_FALSE(damage_of(run).exists());
+    until([&] { return damage_of(run).exists(); });
+    EXPECT_EQ(damage_of(run).unheard, old);
+    fault.heal();
+    EXPECT_TRUE(hall.await([&] { return !damage_of(run).exists(); }, 5s));
+    rest();
+    hall.wait(2s);  // For the client to be linked to the nodes that have restarted.
+    EXPECT_TRUE(reads_back(run));
+  }
 }
 
 // Each write of the migration is a chance for the power to fail.

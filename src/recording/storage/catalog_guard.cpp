@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <ranges>
 #include <utility>
 
 #include "storage/retention.h"
@@ -23,6 +24,21 @@ void read_runs(LabelledShelf& disk, const std::set<RunId>& open, FolderState& re
       report.last_ranges[run] = std::max(report.last_ranges[run], range.index);
     }
   }
+}
+
+// An empty folder is taken to replace one that is gone for good.
+std::set<RunId> runs_forgotten(const Catalog& catalog, const FolderState& folder, unsigned node) {
+  const auto was_held = [node](const Placement& it) {
+    return it.holding.contains(node) || (it.former && it.former->nodes.contains(node));
+  };
+  std::set<RunId> runs;
+  for (const auto& [id, run] : catalog.runs()) {
+    if (folder.knew_run && main_of(id) > *folder.knew_run &&
+        std::ranges::any_of(run.placements | std::views::values, was_held)) {
+      runs.insert(id);
+    }
+  }
+  return runs;
 }
 
 }  // namespace
@@ -126,7 +142,10 @@ void CatalogGuard::on_tick(bool is_own_folder) {
   if (is_own_folder && trusted()) {
     found_->report.hall = mirror_.catalog().hall();  // It may have had no label when it was read.
     found_->owner = host_.self().index;
-    if (!found_->report.joined_after) found_->report.joined_after = mirror_.catalog().newest_run();
+    if (FolderState& folder = found_->report; !folder.joined_after) {
+      folder.joined_after = mirror_.catalog().newest_run();
+      found_->forgotten = runs_forgotten(mirror_.catalog(), folder, host_.self().index);
+    }
   }
   if ((found_ && !is_stale_) || !copy_.is_loaded() || std::exchange(reading_, true)) return;
   is_stale_ = false;

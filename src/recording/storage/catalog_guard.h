@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "protocol/mirror/catalog_copy.h"
 #include "protocol/mirror/catalog_mirror.h"
@@ -42,6 +43,11 @@ class CatalogGuard {
   // Nothing until the disk has been read.
   [[nodiscard]] std::optional<CatalogPosition> position() const;
   [[nodiscard]] FolderState folder_state() const;
+  // The node once held a share of the run, and its present folder is older than the run. So the
+  // folder that it had then may still exist.
+  [[nodiscard]] bool has_forgotten(RunId run) const {
+    return found_ && found_->forgotten.contains(run);
+  }
   // For the label of a folder that has none yet.
   [[nodiscard]] BlankUntil blank_until() const;
   // How long the disk has been busy with the copy.
@@ -64,6 +70,7 @@ class CatalogGuard {
     Instant at;
     BlankUntil blank_until;  // As its label says.
     unsigned owner = 0;      // Likewise.
+    std::set<RunId> forgotten;
   };
 
   struct Asker {

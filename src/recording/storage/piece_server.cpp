@@ -99,13 +99,14 @@ bool is_due_parity(const Catalog& catalog, RangeKey range, unsigned node, const 
 }  // namespace
 
 PieceServer::PieceServer(Host& host, const Catalog& catalog, Shelf& shelf, Rebuilder& rebuilder,
-                         SpareTime& spare, Suspect suspect)
+                         SpareTime& spare, Suspect suspect, Forgot forgot)
     : host_(host),
       catalog_(catalog),
       shelf_(shelf),
       rebuilder_(rebuilder),
       spare_(spare),
       suspect_(std::move(suspect)),
+      forgot_(std::move(forgot)),
       sender_(host, [this](NodeId to, const PieceKey& key, bool /*accepted*/) { let_go(to, key); }),
       yielding_(sender_, spare) {}
 
@@ -337,7 +338,8 @@ void PieceServer::step(std::list<Listing>::iterator listing) {
                                     .pieces = std::move(held->pieces),
                                     .problems = std::move(held->problems),
                                     .failed = *failed,
-                                    .lacks_a_disk = held->lacks_a_disk || held->has_broken_file});
+                                    .lacks_a_disk = held->lacks_a_disk || held->has_broken_file ||
+                                                    (forgot_ && forgot_(range.run))});
         }
         if (found->has_value() || !host_.linked(listing->from)) listings_.erase(listing);
         resume();

@@ -21,9 +21,11 @@ class PieceServer {
  public:
   // Told of a range in which something was missing or damaged.
   using Suspect = std::function<void(RangeKey)>;
+  // Whether a folder that the node had earlier may have more of the run than the shelf.
+  using Forgot = std::function<bool(RunId)>;
 
   PieceServer(Host& host, const Catalog& catalog, Shelf& shelf, Rebuilder& rebuilder,
-              SpareTime& spare, Suspect suspect);
+              SpareTime& spare, Suspect suspect, Forgot forgot = {});
 
   // True if the message was for the server.
   bool on_message(NodeId from, const Message& message);
@@ -74,6 +76,7 @@ class PieceServer {
   Rebuilder& rebuilder_;
   SpareTime& spare_;
   Suspect suspect_;
+  Forgot forgot_;
   PieceSender sender_;
   YieldingSender yielding_;
   std::map<NodeId, Asker> askers_;

@@ -108,8 +108,10 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
       spare_(host, least_slice(config.network), [this] { return store_.unwritten_bytes() != 0; }),
       rebuilder_(host, mirror_.catalog(), reader_, config.hall.storage_memory_bytes / 2),
       reconciler_(host, config, mirror_, guard_, shelf_, store_, reader_, rebuilder_, spare_),
-      server_(host, mirror_.catalog(), shelf_, rebuilder_, spare_,
-              [this](RangeKey range) { reconciler_.suspect(range); }),
+      server_(
+          host, mirror_.catalog(), shelf_, rebuilder_, spare_,
+          [this](RangeKey range) { reconciler_.suspect(range); },
+          [this](RunId run) { return guard_.has_forgotten(run); }),
       salvage_(
           host, reader_, rebuilder_, store_, [this](const PieceKey& key) { return may_store(key); },
           [this](const PieceKey& key) { on_stored(key); }) {
