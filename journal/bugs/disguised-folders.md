@@ -15,4 +15,4 @@ Nobody has looked that name up before, so no cache has an answer for it.
 
 **Cost.** A field at the end of `KeepRequest`. A node that stops during a handover leaves the empty file until its run is deleted. Two nodes whose different files are linked into one folder keep their spares, and `status` says why.
 
-**Left open.** If the folder takes no new file, as when its inodes are used up, only the attributes are compared: to refuse would keep a full node from being drained. The same holds for a link to a single file that a server follows for its clients.
+**Left open.** If the folder takes no new file, as when its inodes are used up, only the attributes are compared: to refuse would keep a full node from being drained. The same holds for a link to a single file that a server follows for its clients. Both were [mended later](disguised-files.md).

@@ -498,8 +498,8 @@ void RangeRepair::finish_files() {
   if (ready.empty() && doubtful.empty()) return confirm();
   on_disk(
       [this, ready = std::move(ready), doubtful = std::move(doubtful)](Shelf& shelf) {
-        tend_flags(shelf);
         for (const auto& [file, pieces] : ready) seal(shelf, file, pieces);
+        tend_flags(shelf);
         if (doubtful.empty() || !has_nothing_unread(shelf)) return;
         for (const auto& [file, pieces] : doubtful) seal(shelf, file, pieces);
       },
@@ -606,11 +606,37 @@ void RangeRepair::refuse_askers(const std::function<bool(const KeepRequest&)>& i
   });
 }
 
-// They stand from before a request leaves until its promises are used.
+// They stand from before a request leaves until its promises are used. A flag on a file is part of
+// its identity, so promises are void if somebody has written to the file since.
 void RangeRepair::tend_flags(Shelf& shelf) {
   if (extras_can_go_) shelf.lower_flags(range_);
-  const auto files = listing_.files | std::views::keys;
-  if (result_.to_ask) result_.to_ask->flags = shelf.raise_flags({files.begin(), files.end()});
+  if (!result_.to_ask) return;
+  KeepRequest& request = *result_.to_ask;
+  request.flags = shelf.raise_flags(files_with_extras());
+  if (request.flags.contains(Shelf::kUnflagged)) {
+    result_.damage.push_back(fmt::format(
+        "it keeps its spare files of run {}, since it cannot set their times to prove that other "
+        "nodes have copies and not the same files. Make this node's user their owner",
+        run_number(range_.run)));
+    return result_.to_ask.reset();
+  }
+  if (request.flags.empty()) return;
+  const auto identities = shelf.list(range_, /*audit=*/false).identities;
+  request.files.clear();
+  for (const std::uint64_t file : identities | std::views::values) request.files.insert(file);
+}
+
+std::vector<FileKey> RangeRepair::files_with_extras() const {
+  const bool has_extra_rows =
+      std::ranges::any_of(result_.to_ask.value().trains | std::views::values,
+                          [](const KeepRequest::Parts& it) { return !it.rows.empty(); });
+  std::vector<FileKey> files;
+  for (const FileKey file : listing_.files | std::views::keys) {
+    if (is_extra(file) || (has_extra_rows && file.part.kind == Part::Kind::parity)) {
+      files.push_back(file);
+    }
+  }
+  return files;
 }
 
 // One step of background work.

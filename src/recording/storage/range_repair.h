@@ -130,6 +130,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   [[nodiscard]] bool shares_a_file_with(const KeepRequest& request) const;
   void refuse_askers(const std::function<bool(const KeepRequest&)>& is_linked);
   void tend_flags(Shelf& shelf);
+  [[nodiscard]] std::vector<FileKey> files_with_extras() const;
   void verify_some();
   void on_verified();
   void weigh_extras();

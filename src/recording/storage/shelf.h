@@ -128,10 +128,11 @@ class Shelf : public CatalogFile {
 
   virtual void remove(FileKey file) = 0;
 
-  // A flag is an empty file with a fresh number, which lies where some files of one range really
-  // are. Whoever sees it beside its own shares that folder, whatever its mount says of the files.
-  // A range keeps its flags until they are lowered. A folder that takes no file gets none.
+  // A flag is a fresh number that shows on some files of one range, or beside them. Whoever sees it
+  // on its own files has those very files, whatever else its mount says of them. A range keeps its
+  // flags until they are lowered.
   using Flags = std::set<std::uint64_t>;
+  static constexpr std::uint64_t kUnflagged = 0;  // Among them if a file could not be given one.
   virtual Flags raise_flags(const std::vector<FileKey>& /*files*/) { return {}; }
   virtual void lower_flags(RangeKey /*range*/) {}
   virtual bool shows_any(const Flags& /*flags*/, const std::vector<FileKey>& /*beside*/) {

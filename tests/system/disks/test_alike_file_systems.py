@@ -1,5 +1,6 @@
 """Folders that look like separate file systems, and are not."""
 
+import os
 import shutil
 import subprocess
 from contextlib import contextmanager
@@ -67,6 +68,17 @@ def test_no_node_gives_up_a_file_that_another_has_through_its_own_mount_of_one_s
     expect.reads_back(hall, run)
 
 
+def move_behind_an_overlay(rig, file, name):
+    """Its new path, and the one through a mount that shows it with another device."""
+    served = rig.stack.enter_context(mounted(rig.folder / "served", "mount", "-t", "tmpfs", "none"))
+    for layer in "lower", "upper", "work":
+        (served / layer).mkdir()
+    only_copy = Path(shutil.move(file, served / "upper" / name))
+    layers = f"lowerdir={served}/lower,upperdir={served}/upper,workdir={served}/work"
+    command = "mount", "-t", "overlay", "-o", layers, "none"
+    return only_copy, rig.stack.enter_context(mounted(rig.folder / "mount", *command)) / name
+
+
 @pytest.mark.parametrize("keys", [{}, {"disks": list("abc")}], ids=["one disk", "several"])
 @pytest.mark.parametrize("server", ["keeper", "other"])
 def test_no_node_gives_up_a_file_that_a_mount_disguises(rig, server, keys):
@@ -78,13 +90,7 @@ def test_no_node_gives_up_a_file_that_a_mount_disguises(rig, server, keys):
     file = paths_in(hall.folder, "*/storage-0/runs/r0002/*.h5")[0]
     other = paths_in(hall.folder, "*/storage-1/runs/r0002/*.sealed")[0].parent
     name = f"module{file.name.split('-')[2][-2:]}-S00000.sealed"
-    served = rig.stack.enter_context(mounted(rig.folder / "served", "mount", "-t", "tmpfs", "none"))
-    for layer in "lower", "upper", "work":
-        (served / layer).mkdir()
-    only_copy = Path(shutil.move(file, served / "upper" / name))
-    layers = f"lowerdir={served}/lower,upperdir={served}/upper,workdir={served}/work"
-    command = "mount", "-t", "overlay", "-o", layers, "none"
-    disguised = rig.stack.enter_context(mounted(rig.folder / "mount", *command)) / name
+    only_copy, disguised = move_behind_an_overlay(rig, file, name)
     file.symlink_to(only_copy if server == "keeper" else disguised)
     (other / name).symlink_to(disguised if server == "keeper" else only_copy)
     hall.start()
@@ -103,3 +109,38 @@ def test_no_node_gives_up_a_file_that_a_mount_disguises(rig, server, keys):
     expect.reads_back(hall, run)
     hall.cli("run", "delete", run.run, "--yes").ok()
     wait_for("the run's folder to go", lambda: not other.exists())
+
+
+def use_up_inodes(tmpfs):
+    counts = os.statvfs(tmpfs)
+    option = f"remount,nr_inodes={counts.f_files - counts.f_ffree}"
+    subprocess.run(["mount", "-o", option, tmpfs], check=True)
+    assert os.statvfs(tmpfs).f_ffree == 0
+
+
+@pytest.mark.parametrize("folder", ["takes no new file", "is hidden"])
+def test_no_node_gives_up_a_disguised_file_whose_folder_tells_nothing(rig, folder):
+    """A mount of one file stands for a link that a file server follows for its clients."""
+    hall = rig.start(light(rig, storage=3, trains_per_file=64))
+    recorded(hall)
+    expect.at_rest(hall)
+    hall.cli("down").ok()
+    file = paths_in(hall.folder, "*/storage-0/runs/r0002/*.h5")[0]
+    name = f"module{file.name.split('-')[2][-2:]}-S00000.sealed"
+    spare = hall.folders["storage-1"] / "runs/r0002" / name
+    only_copy, disguised = move_behind_an_overlay(rig, file, name)
+    spare.symlink_to(only_copy)
+    if folder == "is hidden":
+        file.touch()
+        subprocess.run(["mount", "--bind", disguised, file], check=True)
+        rig.stack.callback(subprocess.run, ["umount", "--lazy", file], check=True)
+    else:
+        file.symlink_to(disguised)
+        use_up_inodes(only_copy.parents[1])
+    hall.start()
+
+    def is_decided():
+        return not spare.is_symlink() or "a link or mount shows" in str(expect.warnings(hall))
+
+    wait_for("storage-1 to keep the file or give it up", is_decided)
+    assert spare.is_symlink()

@@ -208,22 +208,21 @@ void DiskShelf::set_visible(FileKey file, bool visible) { files_->get(file)->set
 void DiskShelf::remove(FileKey file) { files_->get(file)->remove(); }
 
 Shelf::Flags DiskShelf::raise_flags(const std::vector<FileKey>& files) {
-  const FolderFlags::Folders folders = real_folders_of(files);
-  return folders.empty() ? Flags{} : Flags{flags_.raise(files.front().range, folders)};
+  const FileFlags::Paths paths = real_paths_of(files);
+  return paths.empty() ? Flags{} : flags_.raise(files.front().range, paths);
 }
 
 bool DiskShelf::shows_any(const Flags& flags, const std::vector<FileKey>& beside) {
-  const FolderFlags::Folders folders = real_folders_of(beside);
-  return std::ranges::any_of(flags, [&](auto flag) { return FolderFlags::is_in(folders, flag); });
+  return FileFlags::shows_any(real_paths_of(beside), flags);
 }
 
-FolderFlags::Folders DiskShelf::real_folders_of(const std::vector<FileKey>& files) {
-  FolderFlags::Folders folders;
+FileFlags::Paths DiskShelf::real_paths_of(const std::vector<FileKey>& files) {
+  FileFlags::Paths paths;
   for (const FileKey file : files) {
     if (!has(file)) continue;
-    if (const auto path = files_->get(file)->real_path()) folders.insert(path->parent_path());
+    if (const auto path = files_->get(file)->real_path()) paths.insert(*path);
   }
-  return folders;
+  return paths;
 }
 
 void DiskShelf::probe() {

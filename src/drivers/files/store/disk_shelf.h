@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "files/store/disk_catalog_file.h"
-#include "files/store/folder_flags.h"
+#include "files/store/file_flags.h"
 #include "files/store/hidden_limit.h"
 #include "storage/shelf.h"
 
@@ -66,14 +66,14 @@ class DiskShelf final : public LabelledShelf {
  private:
   class Files;
 
-  FolderFlags::Folders real_folders_of(const std::vector<FileKey>& files);
+  FileFlags::Paths real_paths_of(const std::vector<FileKey>& files);
 
   std::filesystem::path node_dir_;
   KeepPrivate keep_private_;
   std::unique_ptr<Files> files_;
   DiskCatalogFile catalog_file_{node_dir_};
   HiddenLimit limit_{node_dir_};
-  FolderFlags flags_;
+  FileFlags flags_;
 };
 
 }  // namespace trainline

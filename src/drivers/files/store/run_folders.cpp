@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "files/names.h"
-#include "files/store/folder_flags.h"
+#include "files/store/file_flags.h"
 #include "files/store/seal.h"
 
 namespace trainline {
@@ -132,7 +132,7 @@ void RunFolders::remove(RunId run) {
   std::vector<fs::path> flags;  // That an earlier process left.
   for (const auto& file : entries_of(path(run))) {
     if (parse_file_name(run, file.path().filename().native())) return;
-    if (FolderFlags::is_a_flag(file)) flags.push_back(file);
+    if (FileFlags::is_a_flag(file)) flags.push_back(file);
   }
   for (const fs::path& flag : flags) fs::remove(flag);
   fs::remove(path(run) / kLabelName += ".part");
