@@ -239,8 +239,12 @@ void DiskFile::punch(std::uint64_t begin, std::uint64_t end) {
   }
 }
 
+// Linux reports a failed write-back once, and keeps the pages as if they were on the disk. Without
+// direct I/O a later read would get those, so they are dropped.
 void DiskFile::sync() {
-  if (::fdatasync(descriptor_.get()) != 0) fail("fsync", path_);
+  const int error = ::fdatasync(descriptor_.get()) == 0 ? 0 : errno;
+  ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+  if (error != 0) fail("fsync", path_, error);
 }
 
 void DiskFile::unlock() {
