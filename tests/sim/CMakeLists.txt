@@ -112,6 +112,18 @@ plant_bug(blame_the_detector recording/frontend/dispatch/fragment_buffer.cpp
   "builders_unreachable : Reason::no_builder"
   "builders_unreachable : Reason::bad_readout"
   "untrue cause")
+plant_bug(keep_the_blanks recording/builder/selection.cpp
+  "tuning_in_doubt : blank"
+  "tuning_in_doubt : tuning_in_doubt"
+  "keeps all frames")
+plant_bug(lose_for_a_timer recording/control/runs/sweeper.cpp
+  "!gives_up || !is_salvage_overdue({run.id, orphan.train})"
+  "host_.now() - orphaned_.at({run.id, orphan.train}) < config_.recovery.patience"
+  "lacks only parity")
+plant_bug(save_without_constants recording/control/runs/constants_reach.cpp
+  "run.settings.processing == Processing::raw ||"
+  "true ||"
+  "constants are below the floor" --storms)
 # As in release 0.2.0.
 plant_bug(discard_past_the_end recording/storage/retention.cpp
   "return run->deleted &&"

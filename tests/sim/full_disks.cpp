@@ -7,6 +7,7 @@
 #include "control/placement/room_forecast.h"
 #include "control/runs/admission.h"
 #include "sim/show.h"
+#include "sim/stale_catalog.h"
 #include "storage/room.h"
 
 namespace trainline::sim {
@@ -120,6 +121,11 @@ void record_until_full(Hall& hall, Schedule& schedule, bool storm) {
     return std::ranges::all_of(with_tracks(run),
                                [&](RunId id) { return hall.catalog().find(id)->all_decided(); });
   };
+  // Trains that lack only parity wait for room, until they are given up.
+  const auto ends_or_waits = [&] { return has_ended() || asks_to_give_up(hall); };
+  if (hall.await(ends_or_waits, kLimit) && !has_ended() && (fills || storm) && !waits_for_room()) {
+    give_up(hall);
+  }
   if (!hall.await(has_ended, kLimit) && !waits_for_room()) {
     world.fail("run {} does not end on full disks", raw(run.id));
   }

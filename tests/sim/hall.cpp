@@ -8,13 +8,13 @@
 #include <memory>
 
 #include "builder/builder.h"
-#include "catalog/dark_runs.h"
 #include "catalog/exports.h"
 #include "control/control.h"
 #include "frontend/frontend.h"
 #include "frontend/readout/clocked_source.h"
 #include "sim/drains.h"
 #include "sim/show.h"
+#include "sim/verdict_judge.h"
 #include "storage/storage.h"
 #include "supplier/supplier.h"
 
@@ -37,37 +37,6 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
   void flush_() override {}
 
   const World& world_;
-};
-
-// A builder may keep frames that it knows are no hits only if it is out of touch with the catalog.
-class Doubts {
- public:
-  void on_sent(const World& world, NodeId from, const Message& message) {
-    const auto* report = std::get_if<Report>(&message);
-    if (from.role == Role::builder &&
-        (report != nullptr ? !report->served : std::holds_alternative<CatalogQuery>(message))) {
-      until_ = world.wall() + kUntilNextSign;
-    }
-  }
-
-  void on_verdict(World& world, const Run& run, const Verdict& verdict) const {
-    if (run.settings.keep == Keep::all || !verdict.result) return;
-    const auto excused =
-        std::ranges::count_if(verdict.result->by_frame.reasons, [](FrameReason it) {
-          return it == FrameReason::audit || it == FrameReason::bad_readout ||
-                 it == FrameReason::crowded || it == FrameReason::no_constants;
-        });
-    if (verdict.outcome == Outcome::complete && verdict.frames == run.settings.shape.frames &&
-        verdict.result->hits + (run.settings.has_frame_notes() ? excused : 0) < verdict.frames &&
-        run.settings.beat.trigger_of(verdict.train) > until_) {
-      world.fail("{} keeps all frames, though no builder was in doubt of the tuning",
-                 show(TrainKey{run.id, verdict.train}));
-    }
-  }
-
- private:
-  static constexpr Duration kUntilNextSign = 250ms;
-  WallTime until_{};
 };
 
 }  // namespace
@@ -94,18 +63,14 @@ Hall::Hall(World& world, Plan chosen)
   log.on_commit = [this](std::string_view entry) { checker.on_commit(entry); };
   log.on_roll_back = [this](const Log::Image& image) { checker.on_roll_back(image.entries); };
   log.take_snapshot = [this] { return checker.catalog_in_log().snapshot(); };
-  const auto doubts = std::make_shared<Doubts>();
-  checker.on_decided = [this, doubts](const Run& run, const Verdict& verdict) {
+  const auto judge = std::make_shared<VerdictJudge>(*this);
+  checker.on_decided = [this, judge](const Run& run, const Verdict& verdict) {
     if (is_track(run.id)) return;
     causes_.on_verdict(run, verdict);
-    // A module without constants could make any frame a hit.
-    const Run* dark = catalog().find(run.settings.dark_run);
-    if (dark != nullptr && modules_without_dark(*dark).empty()) {
-      doubts->on_verdict(this->world, run, verdict);
-    }
+    judge->on_verdict(run, verdict);
   };
-  network.on_sent = [this, doubts](NodeId from, NodeId to, const Message& message, bool dropped) {
-    doubts->on_sent(this->world, from, message);
+  network.on_sent = [this, judge](NodeId from, NodeId to, const Message& message, bool dropped) {
+    judge->on_sent(from, message);
     causes_.on_message(from, to, message, dropped);
     checker.saved.on_sent(from, to, message);
     if (const auto* propose = std::get_if<Propose>(&message)) checker.on_proposed(*propose);

@@ -3,7 +3,9 @@
 #include <ranges>
 
 #include "catalog/margin.h"
+#include "sim/below_the_floor.h"
 #include "sim/script.h"
+#include "sim/stale_catalog.h"
 
 namespace trainline::sim {
 namespace {
@@ -146,10 +148,38 @@ TEST_P(Salvaged, NobodyIsToldToGiveUpWithinThePatience) {
   EXPECT_THAT(warnings(Role::control), testing::Not(HasSubstr("--give-up")));
 }
 
-TEST_P(Salvaged, PiecesOfEverNewAttemptsKeepNoRunOpenOnFullDisks) {
+TEST_P(Salvaged, TheyWaitForRoomHoweverLongItTakes) {
   const auto& run = crash_before_parity(2);
   hall->disks[1].capacity = hall->disks[1].used_bytes();
   start_all();
+  hall->wait(10s);
+  EXPECT_THAT(warnings(Role::control),
+              HasSubstr("run 1 stays open, and waits for room on storage-1"));
+  hall->wait(4 * patience);
+  suffer(crash(*hall, storage_node(0)), 10s);
+  hall->wait(10s);
+  hall->disks[1].capacity.reset();
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, kTrains);
+}
+
+TEST_P(Salvaged, TheyWaitForNodesThatDoNotReachEachOther) {
+  const auto& run = crash_before_parity(2);
+  const Fault fault = cut(*hall, storage_node(0), {storage_node(1)}, Way::both);
+  start_all();
+  hall->wait(3 * patience);
+  EXPECT_THAT(warnings(Role::control), HasSubstr("See that they reach each other"));
+  fault.heal();
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, kTrains);
+}
+
+TEST_P(Salvaged, PiecesOfEverNewAttemptsKeepNoRunOpenThatIsGivenUp) {
+  const auto& run = crash_before_parity(2);
+  hall->disks[1].capacity = hall->disks[1].used_bytes();
+  start_all();
+  hall->wait(5s);
+  give_up(*hall);
   Piece piece = hall->disks[0].image().files.begin()->second.records.begin()->second.piece;
   for (std::uint64_t attempt = 1; attempt * 1s < 2 * patience && !run.all_decided(); ++attempt) {
     piece.info.key.attempt = AttemptId{attempt};
@@ -160,18 +190,38 @@ TEST_P(Salvaged, PiecesOfEverNewAttemptsKeepNoRunOpenOnFullDisks) {
 }
 
 // Builders that keep trying add such pieces.
-TEST_P(Salvaged, PiecesThatCannotMakeATrainSafeKeepNoRunOpenOnFullDisks) {
+TEST_P(Salvaged, PiecesThatCannotMakeATrainSafeKeepNoRunOpenThatIsGivenUp) {
   const auto& run = crash_before_parity(2);
   hall->disks[1].capacity = hall->disks[1].used_bytes();
   const std::vector<Piece> pieces = pieces_on(0);
   start_all();
   for (unsigned round = 0; round < 3; ++round) {
     hall->wait(patience / 2);
+    if (round == 0) give_up(*hall);
     Piece piece = pieces.at(round);
     piece.info.key.part = parity_part(kMostParityRows - 1);
     hall->disks[0].store({&piece, 1});
   }
   EXPECT_TRUE(run.all_decided());
+}
+
+// With one module, a train is whole on one node.
+TEST_P(Salvaged, TheyOutlastThePatienceWhileTwoOfThreeNodesArePaused) {
+  Plan plan = small_hall();
+  plan.config.detector.shape.modules = 1;
+  hall = &open(plan);
+  const auto& run = start(20);
+  until([&] { return run.tally.complete == 5; });
+  const StorageSet home = StorageSet::only(verdict(run, run.first).layout.modules[0]);
+  std::vector<Fault> faults;
+  for (const unsigned node : (hall->storage_up() - home).members()) {
+    faults.push_back(pause(*hall, storage_node(node)));
+  }
+  outlast_the_patience(*hall, home, [&] {
+    for (const Fault& fault : faults) fault.heal();
+  });
+  EXPECT_TRUE(run.gives_up || run.tally.complete > 5);
+  rest();
 }
 
 TEST_P(Salvaged, TheyWaitUntilStorageCanWriteAgain) {

@@ -4,6 +4,7 @@
 
 #include "catalog/dark_runs.h"
 #include "processing/piece.h"
+#include "sim/below_the_floor.h"
 #include "sim/control_loss.h"
 #include "sim/control_outage.h"
 #include "sim/drains.h"
@@ -166,6 +167,9 @@ class Scenario {
       if (!world_.failed() && weather_ != Weather::calm && random_.percent(6)) outlive_control();
       if (!world_.failed() && focus == Focus::machines && random_.percent(30)) drain_a_node();
     }
+    if (!world_.failed() && !is_overruled_ && weather_ != Weather::calm && random_.percent(5)) {
+      fall_below_the_floor();
+    }
     Result result{world_.failure(), world_.fingerprint(), world_.now(), {}, schedule_.count()};
     for (const auto& [key, train] : hall_.checker.trains()) count_in(result.trains, train.verdict);
     return result;
@@ -229,9 +233,9 @@ class Scenario {
     record(trains);
     if (random_.percent(25)) record(random_.between(1, 3));
     if (random_.percent(10)) erase_a_run();
-    finish_despite_fault(trains);
+    const bool had_a_node_to_spare = finish_despite_fault(trains);
     settle();
-    if (weather_ <= Weather::single) check_cost(before);
+    if (weather_ <= Weather::single && had_a_node_to_spare) check_cost(before);
     if (focus == Focus::storms) return;
     if (weather_ != Weather::calm && random_.percent(12)) lose_a_storage_node();
     if (random_.percent(20)) read_back();
@@ -376,6 +380,17 @@ class Scenario {
     if (random_.percent(30)) read_back();
   }
 
+  void fall_below_the_floor() {
+    if (!hall_.config.hall.redundancy) return;
+    world_.note("ROUND BELOW THE FLOOR");
+    if (dark_in_use(hall_.catalog(), hall_.config.detector.shape) == nullptr) {
+      start({.trains = 2, .dark = true});
+      settle();
+    }
+    record_below_the_floor(hall_);
+    settle();
+  }
+
   void outlive_control() {
     if (hall_.storage_up().size() != hall_.disks.size()) return;
     world_.note("ROUND WITHOUT CONTROL NODES");
@@ -515,18 +530,18 @@ class Scenario {
     if (newest > 0) hall_.client().erase(RunId{random_.between(1, newest)});
   }
 
-  // A hall with a node to spare does not wait for one fault to be mended.
-  void finish_despite_fault(unsigned trains) {
+  // A hall with a node to spare does not wait for one fault to be mended. False if it had none.
+  bool finish_despite_fault(unsigned trains) {
     const auto finished = [&] {
       return std::ranges::all_of(hall_.catalog().runs(), [](const auto& entry) {
         return entry.second.deleted || entry.second.finished();
       });
     };
     // After an earlier loss for good, the fault may take one machine or rack too many.
+    const auto storing = [&] { return hall_.storage_up() - schedule_.allowed().disables; };
     const auto is_below_floor = [&] {
       const Protection& protection = hall_.catalog().roster().protection;
-      const StorageSet storing = hall_.storage_up() - schedule_.allowed().disables;
-      return !protection.can_meet(protection.floor, storing);
+      return !protection.can_meet(protection.floor, storing());
     };
     const auto is_over = [&] { return finished() || !schedule_.persists() || is_below_floor(); };
     hall_.await(is_over, 60s);
@@ -539,7 +554,13 @@ class Scenario {
     if (!is_over()) {
       world_.fail("one lasting fault keeps a run from finishing");
     }
+    if (!finished() && schedule_.persists() && is_below_floor()) {
+      hall_.wait(hall_.config.detector.beat.period * trains);
+      outlast_the_patience(hall_, storing(), [this] { schedule_.relent(); });
+      return false;
+    }
     schedule_.relent();
+    return true;
   }
 
   void settle() {

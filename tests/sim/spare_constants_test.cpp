@@ -3,6 +3,7 @@
 #include "catalog/layout.h"
 #include "sim/drains.h"
 #include "sim/full_disks.h"
+#include "sim/limps.h"
 #include "sim/script.h"
 #include "sim/stale_catalog.h"
 
@@ -23,6 +24,17 @@ class SpareConstants : public Script {
   long copies(const Hall& hall, unsigned module) const {
     return std::ranges::count_if(
         hall.disks, [&](const Disk& it) { return it.intact(constants_key(dark->id, module)); });
+  }
+
+  // All but so many of the nodes that have module 2's constants.
+  std::vector<Fault> strike_holders(Hall& hall, Fault (*fault)(Hall&, NodeId), unsigned spared) {
+    std::vector<Fault> faults;
+    for (unsigned node = 0; node < hall.disks.size(); ++node) {
+      if (hall.disks[node].intact(constants_key(dark->id, 2)) == nullptr) continue;
+      if (spared == 0) faults.push_back(fault(hall, storage_node(node)));
+      if (spared != 0) --spared;
+    }
+    return faults;
   }
 
   const trainline::Run* dark = nullptr;
@@ -80,24 +92,56 @@ TEST_P(SpareConstants, ThatAreAllAwayEndARunOnlyIfTheyStayAway) {
   Hall& hall = open_with_constants(7);
   hall.checker.expects_losses = true;
   const trainline::Run& run = start(StartRequest{});
-  const auto crash_holders = [&] {
-    std::vector<Fault> faults;
-    for (unsigned node = 0; node < 7; ++node) {
-      if (!hall.disks[node].intact(constants_key(dark->id, 2))) continue;
-      faults.push_back(crash(hall, storage_node(node)));
-    }
-    return faults;
-  };
   for (const Duration away :
        {hall.config.recovery.patience / 2, hall.config.recovery.patience + 5s}) {
     EXPECT_EQ(run.end_cause, EndCause::none);
-    const std::vector<Fault> faults = crash_holders();
+    const std::vector<Fault> faults = strike_holders(hall, crash, 0);
     hall.wait(away);
     for (const Fault& fault : faults) fault.heal();
     hall.wait(hall.config.recovery.patience);
   }
   EXPECT_EQ(run.end_cause, EndCause::constants_lost);
   EXPECT_TRUE(reads_back(run));
+}
+
+// The judge finds any train that is saved meanwhile.
+TEST_P(SpareConstants, ThatFallBelowTheFloorAreCopiedAtOnceAndCostNoTrain) {
+  Hall& hall = open_with_constants(7);
+  const trainline::Run& run = start(100);
+  hall.wait(1s);
+  strike_holders(hall, power_off, 1);
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, 100U);
+  EXPECT_LT(longest_wait(run), 5s);
+}
+
+TEST_P(SpareConstants, ThatStayAwayKeepTrainsWaitingUntilThoseAreGivenUp) {
+  Hall& hall = open_with_constants(7);
+  hall.checker.expects_losses = true;
+  const trainline::Run& run = start(40);
+  until([&] { return run.tally.complete >= 10; });
+  strike_holders(hall, crash, 0);
+  hall.wait(10s);
+  EXPECT_THAT(warnings(Role::control), testing::HasSubstr("copies of dark run 1's constants"));
+  EXPECT_FALSE(asks_to_give_up(hall));
+  hall.wait(3 * hall.config.recovery.patience);
+  EXPECT_LE(run.tally.total(), 11U);
+  ASSERT_TRUE(asks_to_give_up(hall));
+  give_up(hall);
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.by_reason.at(Reason::given_up), 40 - run.tally.complete);
+}
+
+TEST_P(SpareConstants, OnANodeWithANarrowLinkHoldUpNoDarkRun) {
+  Plan plan = small_hall();
+  plan.config.detector.shape = {.modules = 6, .frames = 1, .rows = 2, .cols = 16};
+  Hall& hall = open(plan);
+  dark = &start({.trains = 6, .dark = true});
+  until([&] { return dark->all_decided(); });
+  const Fault fault = narrow_link(hall, 2, 12ms);
+  EXPECT_TRUE(hall.await([&] { return dark->finished(); }, 40s));
+  suffer(fault, 0s);
+  until([&] { return copies(hall, 0) == 3 && copies(hall, 5) == 3; });
 }
 
 TEST_P(SpareConstants, ThatAreAllGoneStartNoRunThoughOneOfTheirNodesIsBackEmpty) {

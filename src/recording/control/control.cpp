@@ -75,6 +75,7 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& paylo
   } else if (const auto* propose = std::get_if<Propose>(&message)) {
     std::vector<Command> commands = propose->commands;
     std::erase_if(commands, [this](const Command& command) { return comes_too_late(command); });
+    sweeper_.screen(commands);
     desk_.number_imports(commands);
     keeper_.feed().on_proposal(from);
     keeper_.propose(std::move(commands));
@@ -176,6 +177,8 @@ void Control::describe(nlohmann::json& status) {
     Beam(config_, view_).add_warnings(catalog, warnings);
     if (const auto shortfall = copies_.shortfall()) warnings.push_back(*shortfall);
     placer_.describe(status, warnings);
+    for (const auto& [run, what] : sweeper_.waits())
+      status["run_waits"][std::to_string(run)] = what;
     if (roster_.is_current()) describe_exposure(catalog, view_, status, warnings);
     // Such a node says so itself, but its answer may not get through.
     for (const auto& [node, limp] : limping_nodes(catalog, view_.hall_time())) {

@@ -47,6 +47,19 @@ def ended_by_full_disks(hall, run):
     assert "full disks" in hall.cli("run", "list", as_json=False).ok().out
 
 
+def give_up_what_waits_for_room(hall, run):
+    """A train may have got all its modules onto the disks before they filled, but no parity."""
+
+    def is_decided():
+        if "--give-up" in str(expect.warnings(hall)):
+            hall.cli("recover", "--give-up")
+        shown = hall.cli("run", "show", run.run).one()
+        decided = shown["complete"] + shown["partial"] + shown["lost"]
+        return shown["last_train"] == run.first + decided - 1
+
+    wait_for("every verdict", is_decided, 60)
+
+
 def delete_and_record_again(hall, run):
     assert "not enough room" in hall.cli("run", "start").err
     hall.cli("run", "delete", run.run, "--yes").ok()
@@ -123,6 +136,7 @@ def test_disks_that_fill_at_once_end_the_run_and_are_named_in_the_ledger(rig):
             for disk in disks:
                 stack.enter_context(filled_by_another_program(disk))
             run.await_trigger(run.first + len(run.history.heard()) + 5)
+        give_up_what_waits_for_room(hall, run)
         expect.reads_back(hall, run)
         ended_by_full_disks(hall, run)
         lost = run.history.with_outcome("lost")
@@ -140,6 +154,7 @@ def test_a_run_that_cannot_be_sealed_says_so_and_is_fetched_and_deleted(rig):
     # The other two would have to take over its share.
     faults.kill(hall, "storage-2")
     with filled_by_another_program(disks[0]), filled_by_another_program(disks[1]):
+        give_up_what_waits_for_room(hall, run)
         reply = hall.cli("run", "wait", run.run)
         assert reply.code == 3 and "are full" in reply.err, reply
         run.read_ledger()

@@ -73,3 +73,29 @@ def test_constants_that_lie_in_one_rack_are_raised_to_survive_it(rig):
     wait_for("the claim", lambda: losses_survived(hall, "rack") == 1)
     destroy(hall, *holders)
     expect.reads_back(hall, run)
+
+
+def test_no_train_is_saved_while_its_constants_have_no_copy_in_reach(rig):
+    hall = rig.start(light(rig, modules=1, storage=7, extra_toml="[recovery]\npatience_s = 5\n"))
+    expect.at_rest(hall)
+    wait_for("the spare copy", lambda: len(holders_of_constants(hall, 1)) == 3)
+    await_trains(run := hall.record_when_ready())
+    with faults.paused(hall, *hall.spec.nodes("storage")):  # So that no copy is on the move.
+        holders = holders_of_constants(hall, 1)
+        died_at = faults.kill(hall, *holders)
+
+    def saved_since():
+        rows = hall.cli("ledger", run.run).lines()
+        saved = [it["train_id"] for it in rows if it["outcome"] == "complete"]
+        return run.trigger_of(max(saved)) > died_at
+
+    def has_ended():
+        return hall.cli("run", "show", run.run).one().get("end_cause") == "constants_lost"
+
+    wait_for("a later train, or the run's end", lambda: saved_since() or has_ended(), 30)
+    in_reach = set(holders_of_constants(hall, 1)) - set(holders)
+    assert in_reach or not saved_since(), "trains were saved that nobody can read"
+    hall.revive(*holders)
+    hall.cli("run", "stop")
+    expect.reads_back(hall, run)
+    expect.complete(run)

@@ -61,10 +61,16 @@ Session::Step finish_step(Session& session, RunId id, Unsealed unsealed) {
   return [&session, id, unsealed, watch = SealWatch(session)]() mutable {
     const Run& run = session.run(id);
     if (run.finished()) return true;
-    const bool will_do = unsealed == Unsealed::will_do;
-    const StorageSet full =
-        watch.full_nodes_in_the_way(run, will_do ? kBeforeReadingUnsealed : kBeforeGivingUpOnSeal);
+    const bool will_do = unsealed == Unsealed::will_do && run.all_decided();
+    const std::string cause = watch.cause_of_open_trains(run);
+    const Duration for_seal = will_do ? kBeforeReadingUnsealed : kBeforeGivingUpOnSeal;
+    const StorageSet full = watch.full_nodes_in_the_way(
+        run, run.all_decided() ? for_seal : session.config().recovery.patience);
     if (!full.empty() && will_do) return true;
+    if (!full.empty() && !run.all_decided()) {
+      throw ClientError(Kind::refused,
+                        fmt::format("run {} stays open, and waits for {}", run_number(id), cause));
+    }
     if (!full.empty()) {
       throw ClientError(
           Kind::refused,
@@ -77,7 +83,8 @@ Session::Step finish_step(Session& session, RunId id, Unsealed unsealed) {
       session.report(
           {Progress::Stage::recording, run.tally.total(), train_count(run), run.stored_bytes});
     }
-    if (!ride_out_outage(session, id)) session.waiting_for(obstacle_of(run, session.host().wall()));
+    if (ride_out_outage(session, id)) return false;
+    session.waiting_for(cause.empty() ? obstacle_of(run, session.host().wall()) : cause);
     return false;
   };
 }

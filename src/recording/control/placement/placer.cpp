@@ -110,7 +110,9 @@ void Placer::on_command(const Command& command) {
   if (const auto* place = std::get_if<Place>(&command)) {
     placed_at_[place->range] = host_.now();
     proposed_at_.erase(place->range);
+    held_at_.erase(place->range);
   } else if (const auto* hold = std::get_if<Hold>(&command)) {
+    if (hold->range.is_constants()) held_at_[hold->range] = host_.now();
     if (keeper_.catalog().placement(hold->range)->settled()) {
       placed_at_.erase(hold->range);
       changed_ = true;
@@ -130,6 +132,7 @@ void Placer::on_tick() {
     return placement == nullptr || placement->settled();
   });
   std::erase_if(relieved_by_, [&](const auto& it) { return !placed_at_.contains(it.first); });
+  std::erase_if(held_at_, [&](const auto& it) { return !placed_at_.contains(it.first); });
   finder_.on_tick();
 
   Scan scan{.storages = classify()};
@@ -139,6 +142,7 @@ void Placer::on_tick() {
       ++tally_for(range, scan);
     }
   }
+  rescue_constants(scan);
   for (const RangeKey range : unsettled_.in(keeper_.catalog())) consider(range, scan);
   spot_degraded(scan.storages);
   move_settled(scan);
@@ -181,6 +185,25 @@ void Placer::move_settled(Scan& scan) {
     if (const Placement* placement = keeper_.catalog().placement(range)) look_at(range, *placement);
   }
   if (scan.moving < kMostMoving) mover_.advance(keeper_.catalog(), kMostConsidered, look_at);
+}
+
+// No train is saved while its constants are below the floor, so their nodes are not waited for.
+void Placer::rescue_constants(Scan& scan) {
+  const Catalog& catalog = keeper_.catalog();
+  const StorageSet working = scan.storages.working;
+  for (const RunId id : catalog.open_runs()) {
+    const Run& run = *catalog.find(id);
+    const RangeKey range{run.settings.dark_run, RangeKey::kConstants};
+    if (!run.settings.redundancy || proposed_at_.contains(range) || !constants_.shortfall(run) ||
+        (catalog.placement(range)->nodes - working).empty() ||
+        !meets_floor(catalog.rule_for(range), working)) {
+      continue;
+    }
+    Place place = place_on(range, *catalog.find(range.run), working, scan.storages);
+    place.degraded = true;
+    proposed_at_[range] = host_.now();
+    scan.commands.emplace_back(std::move(place));
+  }
 }
 
 void Placer::consider(RangeKey range, Scan& scan) {
@@ -276,6 +299,7 @@ std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const Ru
     }
   }
   if (std::optional<Place> place = give_up_spares(range, run, placement, storages)) return place;
+  if (std::optional<Place> place = leave_out_stragglers(range, run, rule, storages)) return place;
   if (std::optional<Place> place = relieve_choked(range, run, placement, storages)) return place;
   if (std::optional<Place> place = relieve_full(range, run, placement, storages)) return place;
   const StorageSet nodes = choose(range, rule, placement, storages);
@@ -405,6 +429,24 @@ std::optional<Place> Placer::give_up_spares(RangeKey range, const Run& run,
   Place place{range, placement.version + 1, placement.nodes};
   place.protection = keeper_.catalog().rule_for(range).protection;
   return place;
+}
+
+// A dark run does not wait for the few nodes that take over twice as long as the others to make
+// their constants, if the others protect them as well. Those few get spare copies later.
+std::optional<Place> Placer::leave_out_stragglers(RangeKey range, const Run& run,
+                                                  const RunSettings& rule,
+                                                  const Storages& storages) const {
+  const Placement& placement = *run.placement(range.index);
+  const auto held = held_at_.find(range);
+  if (placement.sealed || held == held_at_.end()) return std::nullopt;
+  const StorageSet done = placement.holding & storages.working;
+  const Duration others_took = held->second - placed_at_.at(range);
+  if (host_.now() - held->second < std::max(kLeaveOutAfter, others_took) ||
+      2 * done.size() <= placement.nodes.size() || !meets_floor(rule, done) ||
+      !can_stand_for(rule, done, placement.nodes)) {
+    return std::nullopt;
+  }
+  return place_on(range, run, done, storages);
 }
 
 // A full node is first asked only to seal what it has. If it cannot, the others take its share,

@@ -12,6 +12,7 @@
 #include "control/placement/evening_out.h"
 #include "control/placement/piece_finder.h"
 #include "control/placement/worklist.h"
+#include "control/runs/constants_reach.h"
 #include "control/runs/readings_writer.h"
 #include "control/table/storage_health.h"
 
@@ -71,6 +72,7 @@ class Placer {
   std::size_t& tally_for(RangeKey range, Scan& scan) const;
   void spot_degraded(const Storages& storages);
   void move_settled(Scan& scan);
+  void rescue_constants(Scan& scan);
   void consider(RangeKey range, Scan& scan);
   [[nodiscard]] std::optional<Place> next_place(RangeKey range, const Run& run,
                                                 const RunSettings& rule, const Placement& placement,
@@ -87,6 +89,9 @@ class Placer {
   [[nodiscard]] std::optional<Place> give_up_spares(RangeKey range, const Run& run,
                                                     const Placement& placement,
                                                     const Storages& storages);
+  [[nodiscard]] std::optional<Place> leave_out_stragglers(RangeKey range, const Run& run,
+                                                          const RunSettings& rule,
+                                                          const Storages& storages) const;
   [[nodiscard]] std::optional<Place> relieve_choked(RangeKey range, const Run& run,
                                                     const Placement& placement,
                                                     const Storages& storages) const;
@@ -108,6 +113,8 @@ class Placer {
   ReadingsWriter& readings_;
   std::map<RangeKey, Instant> placed_at_;  // For ranges that have not settled.
   std::map<RangeKey, Instant> proposed_at_;
+  std::map<RangeKey, Instant> held_at_;  // The latest Hold of constants that have not settled.
+  ConstantsReach constants_{keeper_.catalog(), view_};
   UnsettledRanges unsettled_;
   // Settled ranges that have lost nodes, with minus the number of those. So the worst come first.
   std::set<std::pair<int, RangeKey>> degraded_;

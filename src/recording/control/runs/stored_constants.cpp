@@ -41,7 +41,7 @@ Finding reported_of(const Run& dark, const HallView& view, unsigned module) {
     const auto lacking = report.lacking_constants.find(dark.id);
     if (lacking != report.lacking_constants.end() && lacking->second.contains(module)) {
       finding = missed;
-    } else if (report.is_checking_constants && report.folder.age < kFirstCheck) {
+    } else if (has_yet_to_check_constants(report)) {
       finding = std::max(finding, awaited);
     } else {
       return not_missed;
@@ -56,9 +56,7 @@ bool are_out_of_reach(const Catalog& catalog, const Run& dark, const HallView& v
   for (const NodeId node : view.up(Role::storage)) {
     // Until they have settled, no report says what a folder lacks that came empty or old.
     const FolderState& folder = view.peer(node).report.storage.folder;
-    const bool was_there =
-        (folder.joined_after && *folder.joined_after < dark.id) || folder.knew_run >= dark.id;
-    if (was_there || !are_moving) absent.erase(node.index);
+    if (was_there_for(folder, dark.id) || !are_moving) absent.erase(node.index);
   }
   return !margin_of_constants(catalog, dark, absent).meets({});
 }
@@ -81,6 +79,14 @@ std::string remedy_for(const Catalog& catalog, const RunSettings& settings) {
 }
 
 }  // namespace
+
+bool has_yet_to_check_constants(const StorageReport& report) {
+  return report.is_checking_constants && report.folder.age < kFirstCheck;
+}
+
+bool was_there_for(const FolderState& folder, RunId dark) {
+  return (folder.joined_after && *folder.joined_after < dark) || folder.knew_run >= dark;
+}
 
 std::optional<Objection> loss_of_constants(const Catalog& catalog, const HallView& view,
                                            const RunSettings& settings) {

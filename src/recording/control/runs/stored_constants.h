@@ -7,13 +7,18 @@
 
 namespace trainline {
 
+// The node has only just started, so its report may not name all the constants that it lacks.
+bool has_yet_to_check_constants(const StorageReport& report);
+// False if the folder came empty or old after the dark run.
+bool was_there_for(const FolderState& folder, RunId dark);
+
 // Builders keep constants in memory, so they could go on applying some that storage has lost. Such
 // a run could never be turned back into raw values.
 std::optional<Objection> loss_of_constants(const Catalog& catalog, const HallView& view,
                                            const RunSettings& settings);
 
-// Ends a run whose trains would go on being saved although its constants are lost. Their nodes may
-// only be away, so it first waits for them as long as for any train.
+// Ends a run whose constants are lost, since none of its further trains could be saved. Their nodes
+// may only be away, so it first waits for them as long as for any train.
 class ConstantsWatch {
  public:
   ConstantsWatch(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper)

@@ -1,6 +1,6 @@
 #include "control/runs/sweeper.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <functional>
@@ -77,10 +77,14 @@ void Sweeper::on_tick(bool is_coordinator) {
   orphans_.watch_storage();
   std::erase_if(salvaging_, [&](const auto& it) { return keeper_.catalog().is_closed(it.first); });
   warnings_.clear();
+  waits_.clear();
   if (is_cut_off()) cut_off_at_ = swept_;
   suppliers_.listen(cut_off_at_ == swept_ || !keeper_.writable());
   const bool sweeps_tracks = is_coordinator || (keeper_.writable() && suppliers_.knows_them_best());
-  if (!sweeps_tracks || cut_off_at_ == swept_ || !view_.knows_the_time()) return;
+  if (!sweeps_tracks || cut_off_at_ == swept_ || !view_.knows_the_time()) {
+    could_store_at_ = swept_;
+    return;
+  }
 
   if (is_coordinator) suppliers_.add_warnings(keeper_.catalog(), warnings_);
   std::map<RangeKey, std::vector<Orphan>> due;
@@ -108,6 +112,7 @@ void Sweeper::on_tick(bool is_coordinator) {
   }
 
   prolong_salvage();
+  note_waits();
 
   // A node that knows more than the catalog may know that its pieces were cut from their run.
   StorageSet storage;
@@ -215,6 +220,7 @@ void Sweeper::decide(const Survey& survey, const std::vector<Orphan>& orphans) {
   for (const Orphan& orphan : orphans) {
     if (auto command = decide(*run, survey, heard, orphan)) commands.push_back(std::move(*command));
   }
+  gate_.screen(commands);
   keeper_.propose(std::move(commands));
 }
 
@@ -243,9 +249,9 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
   }
   // What an earlier survey found is not gone because a node could not list it this time.
   if (const auto so_far = salvaging_.find({run.id, orphan.train});
-      so_far != salvaging_.end() && !is_salvage_overdue(so_far->first) &&
-      adoption.modules() < so_far->second.modules) {
-    return {};
+      so_far != salvaging_.end() && adoption.modules() < so_far->second.modules) {
+    const bool was_lately_read = host_.now() - so_far->second.read_at < config_.recovery.patience;
+    if (!is_salvage_overdue(so_far->first) || (was_lately_read && !gives_up)) return {};
   }
   const bool others_may_know_more =
       adoption.readable && !gives_up && is_unfinished(survey, *adoption.readable);
@@ -258,7 +264,10 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
       awaits_any_of(seen_with_own_folder(view_, unheard), {run.id, orphan.train})) {
     return {};
   }
-  if (adoption.readable && salvage(run, survey, *adoption.readable)) return {};
+  if (adoption.readable) {
+    salvage(run, survey, *adoption.readable);
+    if (!gives_up || !is_salvage_overdue({run.id, orphan.train})) return {};
+  }
   if (is_unproven && !gives_up) return {};
 
   Verdict lost{.train = orphan.train,
@@ -283,11 +292,12 @@ bool Sweeper::awaits_any_of(StorageSet late, TrainKey train) const {
          });
 }
 
-// Has storage add the pieces that the train lacks. False once that has taken too long.
-bool Sweeper::salvage(const Run& run, const Survey& survey, const Verdict& verdict) {
+// Has storage add the pieces that the train lacks.
+void Sweeper::salvage(const Run& run, const Survey& survey, const Verdict& verdict) {
   const Salvaging fresh{host_.now() + config_.recovery.patience,
                         count_pieces(survey, verdict.train), host_.now()};
   Salvaging& so_far = salvaging_.try_emplace({run.id, verdict.train}, fresh).first->second;
+  if (verdict.present().size() >= so_far.modules) so_far.read_at = host_.now();
   so_far.modules = std::max(so_far.modules, verdict.present().size());
   const RunSettings rule = keeper_.catalog().rule_for(run.settings);
   const StorageSet working = view_.working_storage() & survey.answered;
@@ -298,7 +308,6 @@ bool Sweeper::salvage(const Run& run, const Survey& survey, const Verdict& verdi
     if (!roomy.contains(node)) so_far.without_room.insert(node);
     host_.send(storage_node(node), request);
   }
-  return !is_salvage_overdue({run.id, verdict.train});
 }
 
 void Sweeper::note_progress(const Survey& survey, TrainId train) {
@@ -317,31 +326,76 @@ void Sweeper::note_progress(const Survey& survey, TrainId train) {
   oldest_advanced_ = std::min(oldest_advanced_.value_or(so_far.began), so_far.began);
 }
 
-// The patience begins anew whenever too few nodes work. Not so on full disks, since a run that is
-// open cannot be deleted. It also does while storage works off the trains that came with this one
-// or before it. Those are only so many, so the wait ends.
+// The patience begins anew whenever too few nodes work, and while storage works off the trains that
+// came with this one or before it. A train that is given up has
+// it only once, and not at all if storage has taken nothing for that long.
 void Sweeper::prolong_salvage() {
   const Duration patience = config_.recovery.patience;
   const StorageSet working = view_.working_storage();
   const bool has_room = view_.full_storage().empty();
+  const Protection& protection = keeper_.catalog().roster().protection;
+  if (protection.can_meet(protection.floor, working - view_.full_storage())) {
+    could_store_at_ = swept_;
+  }
   const std::optional<Instant> advanced = std::exchange(oldest_advanced_, std::nullopt);
-  std::optional<RunId> held_up;
   for (auto& [train, so_far] : salvaging_) {
     const Run* run = keeper_.catalog().find(train.run);
-    if (!seen_.contains(train) || run->gives_up_on(train.train)) continue;
+    if (!seen_.contains(train)) continue;
+    if (run->gives_up_on(train.train)) {
+      const Instant due = std::min(so_far.began, could_store_at_) + patience;
+      so_far.until = std::min(so_far.until, std::max(due, swept_ + kTimeForNextPieces));
+      continue;
+    }
     if (has_room && !meets_floor(keeper_.catalog().rule_for(run->settings), working)) {
       so_far.until = swept_ + patience;
     }
     if (advanced && *advanced < so_far.began + patience && !is_salvage_overdue(train)) {
       so_far.busy_until = std::max(so_far.busy_until, swept_ + patience);
     }
-    if (swept_ < so_far.until && swept_ > so_far.began + patience) held_up = train.run;
   }
-  if (!held_up) return;
-  warnings_.push_back(fmt::format(
-      "run {} stays open, because too few storage nodes can write the parity that some of its "
-      "trains lack. To do without those trains, run `trainline recover --give-up`",
-      run_number(*held_up)));
+}
+
+void Sweeper::note_waits() {
+  const Catalog& catalog = keeper_.catalog();
+  for (const RunId id : catalog.open_runs_and_tracks()) {
+    const Run& run = *catalog.find(id);
+    std::optional<std::string> wait = wait_for_storage(run);
+    if (auto for_constants = gate_.wait_of(run); !wait) wait = std::move(for_constants);
+    if (!wait || !waits_.try_emplace(run_number(id), *wait).second) continue;
+    warnings_.push_back(fmt::format("run {} stays open, and waits for {}", run_number(id), *wait));
+  }
+}
+
+// Nothing while storage is only working off a backlog.
+std::optional<std::string> Sweeper::wait_for_storage(const Run& run) const {
+  const Duration patience = config_.recovery.patience;
+  Duration waited{};
+  bool is_overdue = false;
+  for (auto it = salvaging_.lower_bound({run.id, {}});
+       it != salvaging_.end() && it->first.run == run.id; ++it) {
+    if (!seen_.contains(it->first)) continue;
+    waited = std::max(waited, swept_ - it->second.began);
+    is_overdue |= is_salvage_overdue(it->first);
+  }
+  const StorageSet working = view_.working_storage();
+  const StorageSet full = working & view_.full_storage();
+  const bool can_store = meets_floor(keeper_.catalog().rule_for(run.settings), working - full);
+  if (waited < kTellOfWaitAfter || (can_store && !is_overdue)) return std::nullopt;
+  if (can_store) {
+    return fmt::format(
+        "the parity that some of its trains lack, which the storage nodes fail to make. See that "
+        "they reach each other{}",
+        kAdviceToGiveUp);
+  }
+  const StorageSet absent =
+      (keeper_.catalog().roster().storage() - view_.draining_storage()) - working;
+  std::vector<std::string> awaited;
+  if (!absent.empty()) awaited.push_back(list_storage(absent));
+  if (!full.empty()) awaited.push_back("room on " + list_storage(full));
+  if (awaited.empty()) awaited.emplace_back("more storage nodes");
+  return fmt::format(
+      "{}, because too few storage nodes can write the parity that some of its trains lack{}",
+      fmt::join(awaited, " or "), waited > patience ? kAdviceToGiveUp : "");
 }
 
 bool Sweeper::is_salvage_overdue(TrainKey train) const {

@@ -8,7 +8,9 @@
 
 #include "control/hall_view.h"
 #include "control/log/catalog_keeper.h"
+#include "control/runs/constants_gate.h"
 #include "control/runs/orphans.h"
+#include "control/runs/run_waits.h"
 #include "control/runs/suppliers.h"
 #include "protocol/survey/surveyor.h"
 
@@ -17,9 +19,10 @@ namespace trainline {
 // Makes sure that every train gets a verdict. Normally its builder proposes one. The coordinator
 // decides here on the trains that no front-end and no builder holds any more.
 //
-// It first asks storage whether an attempt left enough pieces to save the train. Otherwise the
-// train is lost, and this is the only place that says so. A train that an outage has left in doubt
-// stays open until enough of storage has answered (storage_word.h), or an operator gives it up.
+// It first asks storage whether an attempt left enough pieces to read the train. If none did, the
+// train is lost. Three kinds of train stay open for as long as it takes, unless an operator gives
+// them up: one that lacks only parity, one whose constants have too few copies (constants_gate.h),
+// and one that an outage has left in doubt (storage_word.h).
 class Sweeper {
  public:
   Sweeper(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper)
@@ -31,12 +34,15 @@ class Sweeper {
   void on_link(NodeId peer, bool up) { surveyor_.on_link(peer, up); }
   void on_client_report(NodeId from, const Report& report) { suppliers_.note(from, report); }
   void on_tick(bool is_coordinator);
+  // Every verdict passes this on its way to the log.
+  void screen(std::vector<Command>& commands) { gate_.screen(commands); }
   // Of the runs that wait for storage nodes.
+  [[nodiscard]] const RunWaits& waits() const { return waits_; }
   [[nodiscard]] const std::vector<std::string>& warnings() const { return warnings_; }
 
  private:
   struct Salvaging {
-    Instant until;
+    Instant until;  // After this, the floor will do in place of the aim.
     std::size_t pieces = 0;
     Instant began{};
     unsigned modules = 0;  // The most that could be read.
@@ -44,10 +50,13 @@ class Sweeper {
     Instant busy_until{};
     // The full nodes that it waits for. Room on them gets it further, and other pieces do not.
     StorageSet without_room;
+    Instant read_at{};  // When a survey last showed that many modules.
   };
 
   void note_progress(const Survey& survey, TrainId train);
   void prolong_salvage();
+  void note_waits();
+  [[nodiscard]] std::optional<std::string> wait_for_storage(const Run& run) const;
   [[nodiscard]] bool can_do_without_slow_disks(const Survey& survey) const;
   [[nodiscard]] bool is_cut_off() const;
   [[nodiscard]] Instant heard_enough_until() const;
@@ -59,7 +68,7 @@ class Sweeper {
   [[nodiscard]] std::optional<Command> decide(const Run& run, const Survey& survey,
                                               StorageSet heard, const Orphan& orphan);
   [[nodiscard]] bool awaits_any_of(StorageSet late, TrainKey train) const;
-  bool salvage(const Run& run, const Survey& survey, const Verdict& verdict);
+  void salvage(const Run& run, const Survey& survey, const Verdict& verdict);
   [[nodiscard]] bool is_salvage_overdue(TrainKey train) const;
 
   Host& host_;
@@ -69,6 +78,7 @@ class Sweeper {
   Surveyor surveyor_;
   Orphans orphans_{config_, view_};
   Suppliers suppliers_{host_, view_};
+  ConstantsGate gate_{host_, config_, keeper_.catalog(), view_};
   std::map<TrainKey, Instant> orphaned_;  // Since when no report has held each.
   std::set<TrainKey> seen_;  // Those of them that waited for no node in the last sweep.
   std::set<RangeKey> surveying_;
@@ -78,6 +88,9 @@ class Sweeper {
   Epoch epoch_{};  // As of the last sweep.
   Instant swept_{};
   Instant cut_off_at_{};  // The last sweep that found it so.
+  // The last sweep that found enough storage nodes with room, or could not tell.
+  Instant could_store_at_ = host_.now();
+  RunWaits waits_;
   std::vector<std::string> warnings_;
 };
 
