@@ -271,7 +271,8 @@ def test_a_node_that_lacks_a_disk_does_not_testify_that_trains_were_lost(rig):
 
 def test_a_fetch_fails_while_saved_trains_lie_behind_some_that_stay_open(rig):
     disk = ext4_at(rig, "a", among="b", their_bytes=3_000_000_000)
-    hall = rig.start(with_disks(rig, "ab"))
+    # A raw run, since no train is saved while its constants are on the absent disk.
+    hall = rig.start(with_disks(rig, "ab"), dark=False)
     run = recording_on(hall, "a")
     run.await_trigger(run.first + 10)
     hall.kill_everything()

@@ -12,7 +12,8 @@ from trainline_check.rig.waiting import wait_for
 
 def test_a_fetch_gives_the_saved_trains_behind_one_that_stays_open(rig):
     disk = disks.ext4_at(rig, "a", among="b", their_bytes=3_000_000_000)
-    hall = rig.start(disks.with_disks(rig, "ab", frames=4))
+    # A raw run, since no train is saved while its constants are on the absent disk.
+    hall = rig.start(disks.with_disks(rig, "ab", frames=4), dark=False)
     run = disks.recording_on(hall, "a")
     run.await_trigger(run.first + 10)
     hall.kill_everything()
