@@ -69,8 +69,13 @@ They gain little over loans while the copy stays. But they are the only way to n
 | A receiver never takes its loans | The link breaks at 2 GiB, as for a full send queue |
 | The frame's new kind is altered on a link between machines | The signature covers it |
 
-A loan does not outlive its lender, which the first design asked of a slot. That was a means to the end that a crash costs no more than over TCP. A dead sender's bytes that were granted and not yet taken are lost, as those in its send queue are today.
-Only what its receiver's socket would have held is lost besides. The protocol counts on neither.
+## Where this departs from "a slot outlives its writer"
+
+A loan does not outlive its lender. The rule was a means to two ends: that a reader never faults or reads reused memory, and that a crash costs no more than over TCP. The guards above give the first.
+
+As to the second, a dead sender's bytes that were granted and not yet taken are lost. Over TCP, those in its queue are lost too, and only those that the kernel had already taken may still arrive.
+No role counts on those. A fragment is kept until its train has a verdict, and a piece counts only once storage has acknowledged it. So a dead builder's trains are built again either way.
+A dead front-end can cost one more train its module: one whose last bytes were lent, and not taken, in the instant of its death.
 
 ## Wrong guesses
 
@@ -79,8 +84,10 @@ Only what its receiver's socket would have held is lost besides. The protocol co
 
 ## Before it becomes the default
 
-- Only kills and pauses have been run with it, on small halls. `--profile small-shared` and `hall-shared` run the whole suite.
-- A copy takes the sender's `mmap_lock` for reading. So a sender that is held up while it maps memory holds up its receivers' loops. And if it dies during a copy, its receiver may be the one that tears down its memory. Neither was measured.
+- Only the kills and pauses of front-ends, builders and storage nodes have been run with it, on small halls. All 39 passed. `--profile small-shared` and `hall-shared` run the whole suite.
+- A copy takes the sender's `mmap_lock` for reading. So a sender that is held up while it maps memory holds up its receivers' loops. And if it dies during a copy, its receiver may be the one that tears down its memory. The first showed in 1 of 10,000 samples of the builders' loops, and a loop waited to map memory in 6 more, against none over TCP. The second was not measured.
+- **It may fare worse when starved of CPU.** `bench/udp --processing photons` at 400 to 600 Hz, at a load of over 80, showed no gain, and both ways lost trains. But in 3 of 12 runs with loans, and in none of 8 over TCP,
+  storage fell 4 to 9 s behind, and its memory and CPU rose severalfold. I did not find the cause, and so few runs cannot rule out chance.
 - Where Yama's `ptrace_scope` is above 0, a hall without root stays on TCP, and only `shared_memory_bytes` shows it. `PR_SET_PTRACER` with the supervisor's pid should help. The test machine has no Yama.
 - A receiver copies all payloads whose messages came in one read, which can be a whole grant of 16 MB, before it turns to another link.
 - Nodes of one host still each take the whole of `port_queue_kib`.

@@ -60,7 +60,8 @@ The ledger keeps its reason, `packets from the detector are missing`, and adds t
 ## What was left as it is
 
 **Many packets in one call.** An earlier trial gave 0.15 CPU-s/GB for `recvmmsg` against 0.16, within its noise, and 0.11 for `recvmsg` with the GRO that the intake already uses.
-A trial in another setting gave 0.25 to 0.32 against 0.30 to 0.36. I did not repeat them. A real card that joins no packets may change this.
+A trial in another setting gave 0.25 to 0.32 against 0.30 to 0.36. I did not repeat them, but profiled the intake at 600 Hz.
+The copy out of the socket was 70% of it with GRO, and 50% without. Entering the kernel, which is what a batch saves, was about 5% without GRO, and less with it. A real card may change this.
 
 **The intake's 4.4 GB at 2 kHz.** That is `buffer_s` of packets, and the promise that a front-end may pause or crash for so long. The log could reuse blocks whose trains are saved, and take fresh pages only in a pause.
 But fresh shared pages cost 0.50 to 0.65 CPU-s/GB here, in three trials of 1 GiB. At 2.1 GB/s that is more than a core, just when the intake must not fall behind. So the memory stays, and the manual says how to choose less.

@@ -45,7 +45,7 @@ class Result:
     sent_hz: float
     unjudged_frames: int
     reasons: dict[str, int]  # Of the trains that are not complete.
-    warnings: list[str]  # What `status` said after the run.
+    warnings: list[str]  # What `status` said just after the last trigger.
 
     @property
     def had_its_rate(self) -> bool:
@@ -100,6 +100,7 @@ def _record(hall: OwnHall, work: Workload, senders: Senders) -> tuple[Recording,
         run.await_trigger(run.last)
         sender_cpu_s = (senders.cpu_s() - sender_cpu_s) * work.seconds / (time.time() - began)
         _await_last_train(hall, run)
+        status = hall.cli.status()
         sent = senders.stop()
         totals = run.wait(_ENDS_WITHIN_S)
     roles = meter.totals(role_of)
@@ -108,7 +109,6 @@ def _record(hall: OwnHall, work: Workload, senders: Senders) -> tuple[Recording,
             if group == process.group:
                 roles[role_of(name)].peak_bytes += process.shared_bytes()
 
-    status = hall.cli.status()
     rows = run.history.ledger
     complete, partial, lost = (totals[outcome] for outcome in OUTCOMES)
     shape, listed = work.spec.shape, run.history.listed or {}
