@@ -1,6 +1,6 @@
 # Where the main job's time goes
 
-`bench/phases` ran three times on ddd767c6, on an AMD EPYC with 32 cores and no other work. It records 40 trains of 738 MB at 10 Hz, with 16 front-ends, 40 builders, 8 storage and 3 control nodes. Every train was complete. Pixels were not checked.
+`bench/phases`, whose table `bench/record` now prints from [the hall's own figures](phases-and-delays.md), ran three times on ddd767c6, on an AMD EPYC with 32 cores and no other work. It records 40 trains of 738 MB at 10 Hz, with 16 front-ends, 40 builders, 8 storage and 3 control nodes. Every train was complete. Pixels were not checked.
 
 **That is the brief's rate and number of nodes, but on one machine, for 4 s, over loopback and to memory.** So it says nothing of 10 GbE or real disks, for which see [the roofline](roofline.md). Nothing was changed because of it.
 

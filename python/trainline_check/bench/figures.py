@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from statistics import median
 
 from ..history import Json, Shape
+from .time_table import table_text
 from .usage import Usage
 
 _MOST_P50_S = 2.0
@@ -68,6 +69,7 @@ class Figures:
     pixels_checked: int = 0
     violations: list[str] = field(default_factory=list)
     details: dict[str, float] = field(default_factory=dict)  # Each name ends in its unit.
+    time_table: Json = field(default_factory=dict)
 
     @property
     def trains(self) -> int:
@@ -123,6 +125,7 @@ class Figures:
         shape, gb = self.shape, self.input_gb
         size = f"{shape.modules} modules of {shape.frames} x {shape.rows} x {shape.cols}"
         lines = [f"{size} at {self.rate_hz:g} Hz; {self.setup}", ""]
+        lines += [table_text(self.time_table), ""] if self.time_table else []
         lines += [f"{name:<34}{value:>10.3f}" for name, value in self.details.items()]
         lines += ["", f"{'role':<14}{'CPU-s per GB':>14}{'peak memory GB':>16}"]
         for role, usage in sorted(self.roles.items()):

@@ -19,6 +19,7 @@ from ..rig.recorder import Recording
 from ..rig.spec import HallSpec
 from ..rig.waiting import wait_for
 from .figures import Figures
+from .time_table import timing
 from .usage import UsageMeter, role_of
 
 _PAUSE_S = 3
@@ -61,8 +62,9 @@ def measure_hall(work: Workload) -> Figures:
         attempts_before = _attempts(hall)
         with UsageMeter(hall.pids) as meter:
             run = hall.record("--processing", "offset", seconds=work.seconds)
-            victim = _strike(hall, run, work.fault) if work.fault else None
-            totals = run.wait(work.seconds + 300)
+            with timing(hall.cli, run) as time_table:
+                victim = _strike(hall, run, work.fault) if work.fault else None
+                totals = run.wait(work.seconds + 300)
         source_cpu_s = _source_cpu_s(hall) - source_before
         roles = meter.totals(role_of)
         roles["frontend"].cpu_s -= source_cpu_s
@@ -85,6 +87,7 @@ def measure_hall(work: Workload) -> Figures:
             source_cpu_s=source_cpu_s,
             saved_after_s=[row.latency_s for row in rows if row.saved],
             details=details,
+            time_table=time_table,
         )
         if not work.checks(figures):
             return figures

@@ -32,6 +32,7 @@ from ...history import Json
 from ...rig.client import default_program
 from ..measure import CHECKS
 from ..peer_pipeline import PeerProgram
+from ..time_table import table_text
 from . import peer, tcp, trainline
 from .party import Party, PartyError
 from .report import one_line
@@ -127,6 +128,8 @@ def _follow(plan: list[argparse.Namespace], party: Party) -> bool:
             well = well and not figures.get("violations")
             if party.is_chair:
                 print(f"{options.what}: {one_line(figures)}", flush=True)
+            if party.is_chair and figures.get("time_table"):
+                print(table_text(figures["time_table"]), file=sys.stderr, flush=True)
             if party.is_chair and options.json:
                 with options.json.open("a") as file:
                     print(json.dumps({"what": options.what, **figures}), file=file)

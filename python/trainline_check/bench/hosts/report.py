@@ -5,7 +5,9 @@ from ...history import Json
 
 def one_line(figures: Json) -> str:
     return "; ".join(
-        value if name == "setup" else f"{name} {_text(value)}" for name, value in figures.items()
+        value if name == "setup" else f"{name} {_text(value)}"
+        for name, value in figures.items()
+        if name != "time_table"
     )
 
 

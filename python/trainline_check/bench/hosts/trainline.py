@@ -26,6 +26,7 @@ from ...rig.waiting import sleep_until, wait_for
 from ..figures import Figures
 from ..placement import moved_figures, written_by_node
 from ..remote import growth
+from ..time_table import timing
 from . import recording
 from .step import Step
 
@@ -81,6 +82,7 @@ class _Operator:
         self._before: dict[str, Json] = {}
         self._share_bytes_per_s = 0.0
         self._watch = StatusWatch()
+        self._table: Json = {}
         self.placement: Json = {}
 
     def prepare(self, start_at: float) -> int:
@@ -104,7 +106,7 @@ class _Operator:
         trains = recording.timed_trains(self._step, self._hall.spec)
         self._run = run = self._hall.record_when_ready("--processing", "offset", "--trains", trains)
         print(f"run {run.run}, first trigger at {run.trigger_of(run.first):.1f}", file=sys.stderr)
-        with watching(self._hall.cli) as self._watch:
+        with timing(self._hall.cli, run) as self._table, watching(self._hall.cli) as self._watch:
             run.finishes_by(run.trigger_of(run.last) + self._step.options.give_up_s)
 
     def conclude(self, hosts: dict[str, Json]) -> Json | None:
@@ -142,6 +144,7 @@ class _Operator:
             **moved_figures(self._before, after, self._share_bytes_per_s),
             "written_gb": [round(size / 1e9, 1) for size in written],
             "status_said": self._watch.since(run.trigger_of(run.first)),
+            "time_table": self._table,
         }
         if logs := _log_folder(self._step):
             # In case a host fails during the check.
