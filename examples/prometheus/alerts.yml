@@ -21,6 +21,12 @@ groups:
         annotations:
           summary: No control node can write, so no train gets a verdict.
 
+      - alert: TrainsLate
+        expr: trainline_late == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Trains are saved late. `trainline status` names the node and the cause.
+
       - alert: NodeDown
         expr: up{job="trainline"} == 0
         for: 15s

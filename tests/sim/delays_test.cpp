@@ -162,6 +162,17 @@ TEST_P(Delays, APausingBuilderOrFrontEndIsNamed) {
   }
 }
 
+TEST_P(Delays, TrainsThatNoBuilderTakesAreLateToo) {
+  open_hall();
+  const auto& run = start(kTrains);
+  until_trigger(run.first + 15);
+  const Fault fault = on_all(*hall, Role::builder, pause);
+  hall->wait(4s);
+  EXPECT_THAT(warnings(Role::control), HasSubstr("other builder nodes are silent"));
+  fault.heal();
+  rest();
+}
+
 TEST_P(Delays, AShortCpuIsNamed) {
   open_hall();
   const auto delay_builders = [this](Duration time) {

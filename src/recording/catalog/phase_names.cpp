@@ -53,6 +53,12 @@ std::string_view name_of(DelayCause cause) { return words_for(cause).name; }
 std::string cause_text(const Delay& delay) {
   const NodeId node = delay.node;
   const CauseWords& words = words_for(delay.cause);
+  // Nothing shows at which end.
+  if (delay.phase == TrainPhase::transfer && node.role == Role::builder &&
+      delay.cause == DelayCause::link) {
+    return fmt::format("the links from front-ends to {}{} are slow", node_name(node),
+                       delay.is_shared ? " and other builders" : "");
+  }
   if (delay.is_shared) {
     return fmt::format("{} and other {} nodes {}{}", node_name(node), role_name(node.role),
                        words.of_many, hint_for(delay));

@@ -46,9 +46,23 @@ void DelayWatch::on_report(NodeId node, const Report& report) {
   if (paused >= kShortPause) step.pauses[node] += paused;
   step.add(report.builder.storage_waits);
   for (const TrainTimes& times : report.builder.under_way) observe(times, waits_of(times, {}, {}));
+  if (node.role == Role::builder && !report.trains.empty()) untaken_since_.clear();
+  if (node.role == Role::frontend) observe_untaken(node, report);
+}
+
+void DelayWatch::observe_untaken(NodeId frontend, const Report& report) {
+  if (std::ranges::count(report.trains, Reason::none, &TrainSpan::dropped) == 0) {
+    untaken_since_.erase(frontend);
+    return;
+  }
+  const Instant since = untaken_since_.try_emplace(frontend, host_.now()).first->second;
+  TrainWaits waits{};
+  waits[raw(TrainPhase::offer)] = waits[kSaved] = {host_.now() - since, frontend};
+  observe({}, waits);
 }
 
 void DelayWatch::on_saved(const TrainTimes& times, const TrainWaits& waits) {
+  untaken_since_.clear();
   if (!observe(times, waits)) ++steps_.back().on_time_by_builder[builder_node(times.builder)];
 }
 
@@ -59,14 +73,14 @@ Duration DelayWatch::intake_time(const TrainTimes& times) const {
 }
 
 // A train's frames may take its whole period to come. It needs the intake time to enter its
-// builder, and perhaps as long to leave.
+// builder, and longer to leave with its parity.
 bool DelayWatch::observe(const TrainTimes& times, const TrainWaits& waits) {
   Observations& step = steps_.back();
   if (times.least > 0ns) intake_times_[times.builder] = times.least;
   std::array<Duration, kTrainPhases> due{};
   due[raw(TrainPhase::offer)] = config_.detector.beat.period;
   due[raw(TrainPhase::transfer)] = 3 * intake_time(times) / 2;
-  due[raw(TrainPhase::storage)] = intake_time(times);
+  due[raw(TrainPhase::storage)] = 3 * intake_time(times) / 2;
   due[kSaved] = Duration::max();
   std::array<Duration, kTrainPhases> excess{};
   for (unsigned phase = 0; phase < kTrainPhases; ++phase) {

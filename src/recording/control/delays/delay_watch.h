@@ -31,6 +31,7 @@ class DelayWatch {
   [[nodiscard]] Duration intake_time(const TrainTimes& times) const;
   // True if the train is late.
   bool observe(const TrainTimes& times, const TrainWaits& waits);
+  void observe_untaken(NodeId frontend, const Report& report);
   void review();
   [[nodiscard]] std::vector<Delay> diagnose(const Observations& seen);
   [[nodiscard]] std::vector<NodeId> pausing(const Observations& seen) const;
@@ -45,6 +46,8 @@ class DelayWatch {
   CatalogKeeper& keeper_;
   std::deque<Observations> steps_{1};  // Oldest first. The last is filling.
   Instant step_began_ = host_.now();
+  // Since when each front-end has had trains, while no builder has told of any.
+  std::map<NodeId, Instant> untaken_since_;
   std::map<NodeId, Duration> paused_;          // As each has last reported.
   std::map<unsigned, Duration> intake_times_;  // By builder.
   std::optional<Duration> usual_intake_time_;

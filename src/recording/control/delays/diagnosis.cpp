@@ -12,6 +12,7 @@ using enum TrainPhase;
 
 constexpr Duration kLongExcess = 500ms;
 constexpr Duration kSilentAfter = 1s;
+constexpr Duration kVitalsLast = 5s;         // A node that gets hardly any CPU seldom reports.
 constexpr Duration kSilenceMattersFor = 3s;  // After the trains that it has held up.
 
 template <class Value>
@@ -105,7 +106,7 @@ float need_of(const Vitals& vitals) { return vitals.running + vitals.queued; }
 // Its busiest thread has hardly any time left over, or spends much of it waiting for a core.
 bool lacks_cpu(NodeId node, const HallView& view) {
   const Vitals& vitals = view.peer(node).report.vitals;
-  return view.is_up(node) && (need_of(vitals) > 0.7F || vitals.queued > 0.3F);
+  return view.silence(node) < kVitalsLast && (need_of(vitals) > 0.7F || vitals.queued > 0.3F);
 }
 
 // A node that alone is slow has only itself to blame. Otherwise those that it works with may be
@@ -140,7 +141,7 @@ Delay why_late(const Observations& seen, std::span<const NodeId> pausing, const 
     const bool is_news = view.peer(node).reported &&
                          view.silence(node) < seen.longest[raw(saved)] + kSilenceMattersFor;
     return takes_part(node.role, phase) && view.silence(node) > kSilentAfter &&
-           (is_news || node == delay.node);
+           (is_news || node == delay.node) && !lacks_cpu(node, view);
   });
   if (!silent.empty()) return blame(phase, silent, DelayCause::silent);
 

@@ -9,7 +9,7 @@
 
 namespace trainline {
 
-// These give a Delay its phase, node and cause. See journal/where-the-time-goes.md.
+// These give a Delay its phase, node and cause. See journal/phases-and-delays.md.
 
 // For observations that have late trains. `pausing` has the node that paused most first.
 Delay why_late(const Observations& seen, std::span<const NodeId> pausing, const HallView& view);
