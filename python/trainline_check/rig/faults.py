@@ -2,9 +2,11 @@
 
 import os
 import signal
+import subprocess
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 
 from . import injected
 from .disks import VolatileDisk
@@ -59,6 +61,30 @@ def slowed(hall: Hall, node: str, times: float = 10) -> Iterator[None]:
     with injected.lasting("slow", node), repeating(stutter, running_s):
         yield
     hall.cli.note(f"{node} is at full speed")
+
+
+@contextmanager
+def starved(hall: Hall, *nodes: str) -> Iterator[None]:
+    """Puts the nodes on one core, at the lowest priority, beside programs that keep it busy.
+
+    They stay there afterwards.
+    """
+    core = {max(os.sched_getaffinity(0))}
+    groups = {hall.pids[node] for node in nodes}
+    hall.cli.note(f"starve {', '.join(nodes)}")
+    with injected.lasting("slow", *nodes), ExitStack() as stack:
+        for _ in range(2):
+            hog = subprocess.Popen(["sh", "-c", "while :; do :; done"], start_new_session=True)
+            stack.enter_context(hog)
+            stack.callback(hog.kill)
+            os.sched_setaffinity(hog.pid, core)
+        for process in (it for it in processes() if it.group in groups):
+            with suppress(OSError):  # Only some kernels share the cores among sessions first.
+                Path(f"/proc/{process.pid}/autogroup").write_text("19")
+            for thread in map(int, os.listdir(f"/proc/{process.pid}/task")):
+                os.sched_setaffinity(thread, core)
+                os.setpriority(os.PRIO_PROCESS, thread, 19)
+        yield
 
 
 def cut_power(hall: OwnHall, disks: Sequence[VolatileDisk]) -> None:

@@ -74,9 +74,9 @@ class Limps:
             "link": lambda: network.capped(node, share * int(percent) / 100),
             "disk": lambda: self.disks.capped(node, share * int(percent) / 100),
             "loss": lambda: network.lossy(node, int(percent)),
-            "stutter": lambda: _on_and_off(lambda: faults.paused(self.hall, node), 0.2, 0.3),
-            "flap-link": lambda: _on_and_off(lambda: network.lossy(node, 100), 2, 3),
-            "flap-process": lambda: _on_and_off(lambda: faults.paused(self.hall, node), 2, 3),
+            "stutter": lambda: on_and_off(lambda: faults.paused(self.hall, node), 0.2, 0.3),
+            "flap-link": lambda: on_and_off(lambda: network.lossy(node, 100), 2, 3),
+            "flap-process": lambda: on_and_off(lambda: faults.paused(self.hall, node), 2, 3),
         }
         with ways[name if name in ways else kind]():
             yield self.hall.cli.note(f"{node} limps: {name}")
@@ -84,7 +84,7 @@ class Limps:
 
 
 @contextmanager
-def _on_and_off(
+def on_and_off(
     fault: Callable[[], AbstractContextManager], on_s: float, off_s: float
 ) -> Iterator[None]:
     over = threading.Event()

@@ -134,7 +134,10 @@ void DeviceWatch::apply(const Event& event) {
 std::vector<const DeviceWatch::Row*> DeviceWatch::worst_first() const {
   std::vector<const Row*> raised;
   for (const Row& row : rows_) {
-    if (row.severity() != 0) raised.push_back(&row);
+    // A server that stops marks its devices so. They are counted as out of reach.
+    const bool is_only_gone =
+        row.stale && row.state == devices::kUnknownState && row.alarm_severity() == 0;
+    if (row.severity() != 0 && !is_only_gone) raised.push_back(&row);
   }
   std::ranges::stable_sort(raised, std::greater{},
                            [](const Row* row) { return std::pair(row->severity(), row->since()); });

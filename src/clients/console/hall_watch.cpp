@@ -4,12 +4,14 @@
 
 #include "base/time_text.h"
 #include "catalog/mode_names.h"
+#include "catalog/trigger_time.h"
 #include "client/nodes/status_probe.h"
 #include "client/runs/run_json.h"
 #include "client/runs/tuning_json.h"
 #include "console/console.h"
 #include "console/losses.h"
 #include "console/pipeline.h"
+#include "console/run_rows.h"
 #include "console/timeline.h"
 #include "live/live_feed.h"
 #include "net/socket_host.h"
@@ -24,6 +26,7 @@ constexpr Duration kTrainsEvery = 200ms;
 constexpr Duration kLeastImageGap = 170ms;
 constexpr Duration kMostImageGap = 300ms;
 constexpr Duration kStatusEvery = 1s;
+constexpr Duration kDelayLasts = 1200ms;  // The coordinator repeats it twice a second.
 
 Json live_json(const LiveTrain& train) {
   Json live{{"train_id", raw(train.train)},
@@ -89,7 +92,7 @@ class HallWatch final : public Node {
     mirror_.on_tick();
     feed_.on_tick();
     const Instant now = host_.now();
-    if (!probe_published_ && (all_heard_ || now - probed_ >= kStatusEvery)) publish_nodes();
+    if (!probe_published_ && (all_heard_ || now - probed_ >= kStatusEvery)) take_statuses();
     if (now - probed_ >= kStatusEvery) ask_statuses();
     if (now - trains_published_ >= kTrainsEvery) publish_trains();
     ask_image(kMostImageGap);
@@ -102,23 +105,44 @@ class HallWatch final : public Node {
   }
 
   void on_command(const Command& command) {
+    if (const auto* note = std::get_if<NoteDelay>(&command)) follow(note->delay);
     const auto* decide = std::get_if<Decide>(&command);
-    if (decide == nullptr || is_track(decide->run)) return;
-    const Run* run = mirror_.catalog().find(decide->run);
-    timeline_.add(run == nullptr ? 0 : run->settings.fragment_bytes(), decide->verdict,
-                  decide->run);
-    losses_.add(decide->run, decide->verdict);
+    if (decide == nullptr) return;
+    const Run& run = *mirror_.catalog().find(decide->run);
+    const Verdict& verdict = decide->verdict;
+    add(run, verdict);
+    if (decide->times.began == WallTime{}) return;
+    timeline_.add(verdict.decided_at,
+                  waits_of(decide->times, trigger_time(run.settings, verdict), verdict.decided_at));
+  }
+
+  // A slow hall is slow to give its statuses, so this does not wait for the next ones.
+  void follow(const Delay& delay) {
+    const std::optional<Delay> before = present_delay();
+    if (before && before->is_late && !delay.is_late) return;
+    delay_ = delay;
+    delay_heard_ = host_.now();
+    if (!statuses_.empty() && (!before || before->cause != delay.cause)) publish_nodes();
+  }
+
+  [[nodiscard]] std::optional<Delay> present_delay() {
+    return host_.now() - delay_heard_ < kDelayLasts ? delay_ : std::nullopt;
+  }
+
+  void add(const Run& run, const Verdict& verdict) {
+    losses_.add(run.id, verdict);
+    if (!is_track(run.id)) {
+      timeline_.add(run.settings.fragment_bytes(), verdict, run.id);
+    } else if (!verdict.saved()) {
+      timeline_.add_missing_source(main_of(run.id), verdict.train);
+    }
   }
 
   void on_replaced() {
     timeline_.doubt_until(host_.wall());
     timeline_.follow(config_.detector.beat.from(mirror_.newest_train()));
     for (const Run& run : mirror_.catalog().runs() | std::views::values) {
-      if (is_track(run.id)) continue;
-      for (const auto& [train, verdict] : run.verdicts) {
-        timeline_.add(run.settings.fragment_bytes(), verdict, run.id);
-        losses_.add(run.id, verdict);
-      }
+      for (const Verdict& verdict : run.verdicts | std::views::values) add(run, verdict);
     }
   }
 
@@ -129,11 +153,17 @@ class HallWatch final : public Node {
     for (const NodeId node : config_.nodes()) probe_->on_link(node, host_.linked(node));
   }
 
-  void publish_nodes() {
+  void take_statuses() {
     probe_published_ = true;
-    const std::vector<NodeStatus> statuses = probe_->statuses();
-    Json fields = pipeline_json(pipeline_.measure(statuses));
-    if (const auto seconds = recording_left_s(statuses)) {
+    statuses_ = probe_->statuses();
+    loads_ = pipeline_.measure(statuses_);
+    publish_nodes();
+  }
+
+  void publish_nodes() {
+    Json fields = pipeline_json(loads_, present_delay());
+    fields["damaged_runs"] = Losses::damaged_runs(mirror_.catalog());
+    if (const auto seconds = recording_left_s(statuses_)) {
       fields["recording_left"] = rough_time_text(*seconds);
     }
     for (unsigned index = 0; index < config_.hall.control; ++index) {
@@ -153,15 +183,17 @@ class HallWatch final : public Node {
     timeline_.forget_old(now);
     const Run* run = catalog.find(catalog.newest_run());
     const LiveTrain* live = feed_.newest();
-    bulletin_.publish(Topic::trains,
-                      {{"in_contact", in_contact},
-                       {"period_s", to_seconds(config_.detector.beat.period)},
-                       {"run", run == nullptr || run->deleted ? Json() : Json(run_json(*run))},
-                       {"newest_run", raw(catalog.newest_run())},
-                       {"losses", losses_.notes(catalog, now)},
-                       {"live", live == nullptr ? Json() : live_json(*live)},
-                       {"strip", timeline_.strip(catalog, now)},
-                       {"series", timeline_.series(now)}});
+    bulletin_.publish(
+        Topic::trains,
+        {{"in_contact", in_contact},
+         {"period_s", to_seconds(config_.detector.beat.period)},
+         {"run", run == nullptr || run->deleted ? Json() : run_row(*run, tracks_of(catalog, *run))},
+         {"newest_run", raw(catalog.newest_run())},
+         {"losses", losses_.notes(catalog, now)},
+         {"delays", Losses::delays(catalog, now)},
+         {"live", live == nullptr ? Json() : live_json(*live)},
+         {"strip", timeline_.strip(catalog, now)},
+         {"series", timeline_.series(now)}});
   }
 
   void ask_image(Duration gap) {
@@ -189,6 +221,10 @@ class HallWatch final : public Node {
   Pipeline pipeline_;
 
   std::optional<StatusProbe> probe_;
+  std::vector<NodeStatus> statuses_;
+  std::vector<NodeLoad> loads_;
+  std::optional<Delay> delay_;
+  Instant delay_heard_{};
   Instant probed_{};
   bool all_heard_ = false;
   bool probe_published_ = false;

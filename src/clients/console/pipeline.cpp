@@ -4,14 +4,13 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
+
+#include "catalog/phase_names.h"
 
 namespace trainline::console {
 namespace {
 
-constexpr double kCrowdedBuffer = 0.6;
 constexpr double kLongBacklogS = 0.5;
-constexpr double kBusyCores = 0.85;  // A builder computes on one thread.
 
 using Loads = std::vector<NodeLoad>;
 
@@ -35,11 +34,6 @@ Loads where(std::span<const NodeLoad> loads, Predicate predicate) {
   return found;
 }
 
-double total(const Loads& loads, double NodeLoad::*field) {
-  return std::accumulate(loads.begin(), loads.end(), 0.0,
-                         [&](double sum, const NodeLoad& load) { return sum + load.*field; });
-}
-
 bool works(const NodeLoad& load) { return load.state == NodeState::up; }
 bool answers(const NodeLoad& load) { return works(load) || load.state == NodeState::stalled; }
 
@@ -61,7 +55,7 @@ Bottleneck blame(Role role, const Loads& culprits, std::string_view cause) {
 
 }  // namespace
 
-Bottleneck find_bottleneck(std::span<const NodeLoad> loads) {
+Bottleneck find_bottleneck(std::span<const NodeLoad> loads, const std::optional<Delay>& delay) {
   const auto of = [&](Role role) {
     return where(loads, [role](const NodeLoad& load) { return load.node.role == role; });
   };
@@ -76,11 +70,16 @@ Bottleneck find_bottleneck(std::span<const NodeLoad> loads) {
   if (std::ranges::none_of(storage, answers)) {
     return blame(Role::storage, storage, "no storage node answers");
   }
+  // Of silent front-ends and builders, the statuses say more.
+  if (delay && (delay->cause != DelayCause::silent || delay->node.role == Role::storage)) {
+    return {std::string(role_name(delay->node.role)), {delay->node}, present_text(*delay)};
+  }
+  if (std::ranges::none_of(builders, answers)) {
+    return blame(Role::builder, builders, "no builder answers");
+  }
   // The hall makes up for a limp, and only trains can clear one. So it must not hide their absence.
-  const bool data_flows =
-      std::ranges::all_of(frontends, works) && std::ranges::any_of(builders, answers);
   if (const auto lame = std::ranges::find_if(storage, [](auto& it) { return it.limp.has_value(); });
-      lame != storage.end() && data_flows) {
+      lame != storage.end() && std::ranges::all_of(frontends, works)) {
     return blame(Role::storage,
                  where(storage, [&](const NodeLoad& it) { return it.limp == lame->limp; }),
                  fmt::format("a {}, so others take more", limp_name(lame->limp.value())));
@@ -88,28 +87,7 @@ Bottleneck find_bottleneck(std::span<const NodeLoad> loads) {
   const Loads slow_disks = where(storage, [](const NodeLoad& load) {
     return load.backlog_s > kLongBacklogS || load.state == NodeState::stalled;
   });
-  if (!slow_disks.empty()) return blame(Role::storage, slow_disks, "writing to disk");
-  if (std::ranges::none_of(builders, answers)) {
-    return blame(Role::builder, builders, "no builder answers");
-  }
-
-  const Loads crowded = where(frontends, [](const NodeLoad& load) {
-    return load.overflowing || load.buffer > kCrowdedBuffer;
-  });
-  if (crowded.empty()) return {};
-
-  const Loads busy = where(builders, [](const NodeLoad& load) { return load.cores > kBusyCores; });
-  if (2 * busy.size() >= where(builders, answers).size()) {
-    return blame(Role::builder, busy, "processing takes a whole core");
-  }
-  if (total(builders, &NodeLoad::delivering) > total(builders, &NodeLoad::assembling)) {
-    const Loads silent = where(storage, std::not_fn(answers));
-    if (!silent.empty()) return blame(Role::storage, silent, "silent, and trains wait for storage");
-    return {"storage", {}, "the links into storage: trains wait in the builders"};
-  }
-  const Loads silent = where(frontends, std::not_fn(works));
-  if (!silent.empty()) return blame(Role::frontend, silent, "trains wait for their fragments");
-  return {"builder", {}, "the links from front-ends to builders: trains come in too slowly"};
+  return slow_disks.empty() ? Bottleneck{} : blame(Role::storage, slow_disks, "writing to disk");
 }
 
 std::vector<NodeLoad> Pipeline::measure(const std::vector<NodeStatus>& statuses) {
@@ -121,7 +99,10 @@ std::vector<NodeLoad> Pipeline::measure(const std::vector<NodeStatus>& statuses)
     const bool same_life = before.contains("uptime_s") && seconds > 0;
     Lives& lives = lives_[status.node];
     if (const double uptime_s = figure(now, "uptime_s"); uptime_s > 0) {
-      if (uptime_s < std::exchange(lives.uptime_s, uptime_s)) ++lives.restarts;
+      if (uptime_s < std::exchange(lives.uptime_s, uptime_s)) {
+        ++lives.restarts;
+        lives.restarted_at = figure(now, "time") - uptime_s;
+      }
     }
     const auto rate = [&](const char* name) {
       return same_life ? (figure(now, name) - figure(before, name)) / seconds : 0;
@@ -141,19 +122,18 @@ std::vector<NodeLoad> Pipeline::measure(const std::vector<NodeStatus>& statuses)
         // Each role reports one of these.
         .bytes_per_s = rate("sent_bytes") + rate("received_bytes") + rate("written_bytes"),
         .backlog_s = figure(now, "write_backlog_s"),
-        .assembling = figure(now, "assembling_trains"),
-        .delivering = figure(now, "open_trains") - figure(now, "assembling_trains"),
-        .overflowing = rate("overflows") > 0,
         .limp = limp_of(now),
         .restarts = lives.restarts,
+        .restarted_at = lives.restarted_at,
         .warnings = now.value("warnings", std::vector<std::string>{}),
+        .hall_warnings = now.value("hall_warnings", std::vector<std::string>{}),
     });
   }
   return loads;
 }
 
-Json pipeline_json(std::span<const NodeLoad> loads) {
-  const Bottleneck bottleneck = find_bottleneck(loads);
+Json pipeline_json(std::span<const NodeLoad> loads, const std::optional<Delay>& delay) {
+  const Bottleneck bottleneck = find_bottleneck(loads, delay);
   const auto rounded = [](double value) { return std::round(value * 100) / 100; };
   Json nodes = Json::array();
   for (const NodeLoad& load : loads) {
@@ -167,7 +147,9 @@ Json pipeline_json(std::span<const NodeLoad> loads) {
                      {"bytes_per_s", std::round(load.bytes_per_s)},
                      {"blamed", std::ranges::count(bottleneck.nodes, load.node) != 0},
                      {"restarts", load.restarts},
-                     {"warnings", load.warnings}});
+                     {"restarted_at", load.restarted_at},
+                     {"warnings", load.warnings},
+                     {"hall_warnings", load.hall_warnings}});
   }
   return {{"nodes", nodes},
           {"bottleneck", bottleneck.stage.empty()

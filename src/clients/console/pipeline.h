@@ -6,11 +6,18 @@
 #include <string>
 #include <vector>
 
+#include "catalog/phases.h"
 #include "catalog/places.h"
 #include "client/nodes/status.h"
 #include "console/json.h"
 
 namespace trainline::console {
+
+struct Bottleneck {
+  std::string stage;  // A role's name. Empty if the pipeline keeps up.
+  std::vector<NodeId> nodes;
+  std::string text;
+};
 
 // How busy a node is, from two of its statuses.
 struct NodeLoad {
@@ -22,22 +29,15 @@ struct NodeLoad {
   double cores = 0;  // Without the time that a simulated detector takes.
   double bytes_per_s = 0;
   double backlog_s = 0;      // Storage: the age of its oldest write.
-  double assembling = 0;     // Builders: trains that are still coming in,
-  double delivering = 0;     // and those that wait for storage or their verdict.
-  bool overflowing = false;  // Front-ends.
   std::optional<Limp> limp;  // Storage: why it cannot take its share.
   unsigned restarts = 0;     // Also those between two statuses.
+  double restarted_at = 0;
   std::vector<std::string> warnings;
+  std::vector<std::string> hall_warnings;  // Those of them that are not about this node.
 };
 
-struct Bottleneck {
-  std::string stage;  // A role's name. Empty if the pipeline keeps up.
-  std::vector<NodeId> nodes;
-  std::string text;
-};
-
-// Looks from the end of the pipeline backwards, since a slow stage fills all those before it.
-Bottleneck find_bottleneck(std::span<const NodeLoad> loads);
+// `delay` is the coordinator's finding. It comes first, unless a whole stage is out.
+Bottleneck find_bottleneck(std::span<const NodeLoad> loads, const std::optional<Delay>& delay);
 
 // Turns each round of statuses into what the pipeline's panel shows.
 class Pipeline {
@@ -50,6 +50,7 @@ class Pipeline {
   struct Lives {
     double uptime_s = 0;
     unsigned restarts = 0;
+    double restarted_at = 0;
   };
 
   const Config& config_;
@@ -57,6 +58,6 @@ class Pipeline {
   std::map<NodeId, Lives> lives_;
 };
 
-Json pipeline_json(std::span<const NodeLoad> loads);
+Json pipeline_json(std::span<const NodeLoad> loads, const std::optional<Delay>& delay);
 
 }  // namespace trainline::console

@@ -1,25 +1,22 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <boost/algorithm/string.hpp>
 #include <charconv>
 #include <deque>
 #include <limits>
 #include <set>
 
-#include "catalog/damage.h"
-#include "catalog/trigger_time.h"
 #include "client/client.h"
 #include "client/runs/run_facts.h"
 #include "client/runs/run_json.h"
 #include "console/api.h"
+#include "console/run_rows.h"
 #include "console/trend.h"
 #include "device_protocol/values.h"
 
 namespace trainline::console {
 namespace {
 
-constexpr std::size_t kLedgerRows = 200;
 constexpr std::size_t kMostRuns = 1000;
 constexpr std::size_t kMostCommands = 20;
 constexpr std::uint64_t kLongestTrendS = 366 * 86400;
@@ -60,71 +57,26 @@ Json safety(const Call& call) {
           {"problems", report.problems}};
 }
 
-bool has_each_word(const RunLabels& labels, const std::vector<std::string>& words) {
-  std::string text = labels.sample + ' ' + labels.comment;
-  if (labels.proposal != 0) text += fmt::format(" {}", labels.proposal);
-  return std::ranges::all_of(words,
-                             [&](const std::string& it) { return boost::icontains(text, it); });
-}
-
 Json runs(const Call& call) {
-  std::vector<std::string> words;
-  boost::split(words, call.arguments.value("words", ""), boost::is_space());
-  std::vector<Run> all = Client(call.config).runs();
-  std::erase_if(all, [&](const Run& it) { return !has_each_word(it.settings.labels, words); });
+  const std::string words = call.arguments.value("words", "");
+  const auto minutes = [&](const char* name) {
+    return 1min *
+           static_cast<int>(call.arguments.contains(name) ? whole_number(call, name, 1440) : 0);
+  };
+  const Duration zone = minutes("east") - minutes("west");
+  const std::vector<RunSummary> all = Client(call.config).runs_with_tracks();
   Json listed = Json::array();
-  for (std::size_t i = 1; i <= std::min(all.size(), kMostRuns); ++i) {
-    listed.push_back(Json(run_json(all[all.size() - i])));
+  for (auto it = all.rbegin(); it != all.rend() && listed.size() < kMostRuns; ++it) {
+    Json row = run_row(it->run, it->tracks);
+    if (has_each_word(row, words, zone)) listed.push_back(std::move(row));
   }
   return listed;
 }
 
-// Newest first. With `losses`, only the trains that are not complete, for which it reads them all.
 Json ledger(const Call& call) {
   constexpr std::uint64_t kEnd = std::numeric_limits<std::int64_t>::max();
-  const RunId run = run_of(call);
   const TrainId end{call.arguments.contains("before") ? whole_number(call, "before", kEnd) : kEnd};
-  const Client client(call.config);
-  const Run entry = client.summary(run).run;
-  const RunSettings& settings = entry.settings;
-
-  std::deque<Verdict> verdicts;
-  if (call.arguments.contains("losses")) {
-    client.ledger(run, false, [&](const RunSettings&, std::span<const Verdict> block) {
-      for (const Verdict& verdict : block) {
-        const bool is_whole =
-            verdict.outcome == Outcome::complete && destroyed_modules(entry, verdict.train).empty();
-        if (!is_whole && verdict.train < end) verdicts.push_back(verdict);
-        if (verdicts.size() > kLedgerRows) verdicts.pop_front();
-      }
-    });
-  } else {
-    std::ranges::move(client.ledger_before(run, end, kLedgerRows), std::back_inserter(verdicts));
-  }
-
-  Json rows = Json::array();
-  for (auto verdict = verdicts.rbegin(); verdict != verdicts.rend(); ++verdict) {
-    const bool complete = verdict->outcome == Outcome::complete;
-    rows.push_back({{"train_id", raw(verdict->train)},
-                    {"outcome", outcome_name(*verdict)},
-                    {"missing_modules",
-                     (ModuleSet::first(settings.shape.modules) - verdict->good()).members()},
-                    {"reason", complete ? Json() : Json(reason_text(*verdict))},
-                    {"frames", verdict->saved() ? verdict->frames : 0},
-                    {"bytes", stored_bytes(*verdict)},
-                    {"triggered_at", unix_seconds(trigger_time(settings, *verdict))},
-                    {"decided_at", unix_seconds(verdict->decided_at)}});
-    if (const ModuleSet destroyed = destroyed_modules(entry, verdict->train); !destroyed.empty()) {
-      rows.back()["destroyed_modules"] = destroyed.members();
-    }
-    for (const auto& [key, nodes] : {std::pair("more_on", verdict->more_on),
-                                     std::pair("maybe_more_on", verdict->maybe_more_on)}) {
-      for (const unsigned node : nodes.members()) {
-        rows.back()[key].push_back(node_name(storage_node(node)));
-      }
-    }
-  }
-  return rows;
+  return ledger_rows(Client(call.config), run_of(call), end, call.arguments.contains("losses"));
 }
 
 Json search(const Call& call) { return call.devices.search(call.arguments.value("words", "")); }

@@ -2,13 +2,14 @@
 
 #include <ranges>
 
+#include "catalog/phase_names.h"
 #include "client/runs/run_facts.h"
 
 namespace trainline::console {
 namespace {
 
 constexpr Duration kShortestCell = 100ms;
-constexpr std::string_view kBestToWorst = ".?CwPL";
+constexpr std::string_view kBestToWorst = ".?CwSPL";
 
 std::int64_t second_of(WallTime time) { return time.time_since_epoch() / 1s; }
 
@@ -20,6 +21,17 @@ void Timeline::add(std::size_t fragment_bytes, const Verdict& verdict, RunId run
   Second& second = seconds_[second_of(verdict.decided_at)];
   second.raw_bytes += verdict.present().size() * fragment_bytes;
   second.stored_bytes += stored_bytes(verdict);
+}
+
+void Timeline::add_missing_source(RunId run, TrainId train) {
+  const auto decided = decisions_.find({run, train});
+  if (decided != decisions_.end()) decided->second.lacks_source = true;
+}
+
+void Timeline::add(WallTime decided_at, const TrainWaits& waits) {
+  constexpr auto kSaved = raw(TrainPhase::saved);
+  std::optional<TrainWaits>& slowest = seconds_[second_of(decided_at)].slowest;
+  if (!slowest || (*slowest)[kSaved].time < waits[kSaved].time) slowest = waits;
 }
 
 void Timeline::add(TrainId train, const TrainResult& result) {
@@ -73,6 +85,7 @@ Json Timeline::strip(const Catalog& catalog, WallTime now) const {
       if (letter == '?' && run.tally.total() == run.tally.complete) letter = 'C';
       if (const auto seen = decisions_.find({run.id, train}); seen != decisions_.end()) {
         letter = std::string_view("CPL").at(raw(seen->second.outcome));
+        if (letter == 'C' && seen->second.lacks_source) letter = 'S';
       }
       char& cell = cells[(place - (last - train)) / width];
       if (kBestToWorst.find(letter) > kBestToWorst.find(cell)) cell = letter;
@@ -89,6 +102,7 @@ Json Timeline::series(WallTime now) const {
   Json hit_rate;
   Json raw_rate;
   Json stored_rate;
+  Json phases;
   for (std::int64_t at = first; at < first + kSeconds; ++at) {
     const auto found = seconds_.find(at);
     const Second second = found == seconds_.end() ? Second{} : found->second;
@@ -96,11 +110,16 @@ Json Timeline::series(WallTime now) const {
     hit_rate.push_back(measured ? Json(1.0 * second.hits / second.frames) : Json());
     raw_rate.push_back(second.counted ? Json(second.raw_bytes) : Json());
     stored_rate.push_back(second.counted ? Json(second.stored_bytes) : Json());
+    for (unsigned phase = 0; phase <= raw(TrainPhase::saved); ++phase) {
+      phases[std::string(name_of(static_cast<TrainPhase>(phase)))].push_back(
+          second.slowest ? Json((*second.slowest)[phase].time / 1ms) : Json());
+    }
   }
   return {{"first_second", first},
           {"hit_rate", hit_rate},
           {"raw_bytes", raw_rate},
-          {"stored_bytes", stored_rate}};
+          {"stored_bytes", stored_rate},
+          {"phases_ms", phases}};
 }
 
 }  // namespace trainline::console

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/tuning.h"
 #include "catalog/catalog.h"
+#include "catalog/phase_sums.h"
 #include "console/json.h"
 
 namespace trainline::console {
@@ -21,13 +23,16 @@ class Timeline {
 
   // A verdict may be repeated.
   void add(std::size_t fragment_bytes, const Verdict& verdict, RunId run = {});
+  void add_missing_source(RunId run, TrainId train);
   void add(TrainId train, const TrainResult& result);
+  void add(WallTime decided_at, const TrainWaits& waits);
   // Throughput from before `time` may be incomplete.
   void doubt_until(WallTime time) { began_ = time; }
   void forget_old(WallTime now);
 
   // `cells` has a letter for each 0.1 s or each train, whichever is longer, up to `now`. It gives
-  // the worst of its trains: L lost, P partial, w waiting, C complete, ? decided unseen, . no run.
+  // the worst of its trains: L lost, P partial, S without a source, w waiting, C complete, ?
+  // decided unseen, . no run.
   [[nodiscard]] Json strip(const Catalog& catalog, WallTime now) const;
   // Columns of equal length, with null where nothing is known.
   [[nodiscard]] Json series(WallTime now) const;
@@ -39,11 +44,13 @@ class Timeline {
     std::uint64_t stored_bytes = 0;
     std::uint64_t frames = 0;
     std::uint64_t hits = 0;
+    std::optional<TrainWaits> slowest;
   };
 
   struct Decision {
     Outcome outcome{};
     WallTime at;
+    bool lacks_source = false;
   };
 
   [[nodiscard]] std::uint64_t trains_per_cell() const;

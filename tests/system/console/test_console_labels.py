@@ -28,7 +28,7 @@ def test_runs_are_found_by_their_labels(rig, page):
     expect(found).to_have_text(["Run 1"])
     expect(page.locator("#summary h2")).to_have_text("Run 1")
     page.fill("#search", "lysozyme fine")
-    expect(page.locator("#runs .note")).to_have_text("none has such labels")
+    expect(page.locator("#runs .note")).to_have_text("none matches")
 
 
 def test_labels_are_readable_on_a_small_screen(rig, page):

@@ -124,10 +124,12 @@ def test_losses_leave_a_note_that_outlasts_their_cause(rig, page):
         r"Run 1 \d+ partial and \d+ lost trains · data missing from front"
         r".* \d+ \(\d\d:\d\d:\d\d \S+\)"
     )
-    expect(page.locator("#alarms li")).to_have_text([re.compile(note)])
-    expect(page.locator("#alarms li")).to_be_in_viewport(ratio=0.5)
+    expect(page.locator("#alarms li")).to_have_text([re.compile(note), re.compile("restarted")])
+    expect(page.locator("#alarms li").first).to_be_in_viewport(ratio=0.5)
     assert cut_figures(page) == []
-    page.click("text=Dismiss")
+    for left in (1, 0):
+        page.click("text=Dismiss")
+        expect(page.get_by_text("Dismiss")).to_have_count(left)
     expect(page.locator("nav")).to_contain_text("No alarms")
 
 

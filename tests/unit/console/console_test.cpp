@@ -12,7 +12,6 @@ namespace trainline::console {
 namespace {
 
 using testing::ElementsAre;
-using testing::StartsWith;
 
 TEST(Bulletin, GivesASlowViewerOnlyTheNewestOfEachTopicInTurn) {
   Bulletin bulletin;
@@ -111,8 +110,9 @@ struct Bottlenecks : testing::Test {
     }
   }
   NodeLoad& at(NodeId node) { return *std::ranges::find(loads, node, &NodeLoad::node); }
-  std::string text() { return find_bottleneck(loads).text; }
+  std::string text() { return find_bottleneck(loads, delay).text; }
   std::vector<NodeLoad> loads;
+  std::optional<Delay> delay;
 };
 
 TEST_F(Bottlenecks, ThereIsNoneWhileTheOthersCoverForADeadNode) {
@@ -135,16 +135,13 @@ TEST_F(Bottlenecks, SuchANodeDoesNotHideThatDataIsMissing) {
   EXPECT_THAT(text(), testing::EndsWith("no builder answers"));
 }
 
-TEST_F(Bottlenecks, FullBuffersAreBlamedOnTheLastStageThatIsBehind) {
-  at(frontend_node(0)).overflowing = true;
-  at(builder_node(0)).assembling = 2;
-  EXPECT_THAT(text(), StartsWith("the links from front-ends"));
-  at(builder_node(1)).delivering = 9;
-  EXPECT_THAT(text(), StartsWith("the links into storage"));
-  at(builder_node(0)).cores = at(builder_node(2)).cores = 0.95;
-  EXPECT_THAT(text(), StartsWith("builder-0, builder-2: processing"));
+TEST_F(Bottlenecks, FullBuffersBlameNobodyAndTheCoordinatorsFindingComesFirst) {
+  at(frontend_node(0)).buffer = 1;
+  EXPECT_EQ(text(), "");
   at(storage_node(2)).backlog_s = 2;
   EXPECT_EQ(text(), "storage-2: writing to disk");
+  delay = Delay{TrainPhase::storage, storage_node(2), DelayCause::cpu};
+  EXPECT_THAT(text(), testing::EndsWith("storage-2 is short of CPU"));
 }
 
 }  // namespace

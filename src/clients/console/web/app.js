@@ -8,12 +8,12 @@ import { cutOff, follow, hallNow, live, silence } from "./live.js";
 import { Pipeline } from "./pipeline.js";
 import { RunControl, catalogStaleness } from "./run.js";
 import { LoggedOut, OtherConsole, Rank, followSession, isLoggedOut } from "./session.js";
-import { HitRate, Results, Strip, Throughput } from "./trains.js";
+import { HitRate, Results, Strip, Throughput, TimeToSaved } from "./trains.js";
 import { clock, count, html, span } from "./ui.js";
 
 const Overview = () => html`<main class="overview">
   <${DetectorImage} />
-  <div class="column"><${Alarms} /><${HitRate} /><${Throughput} /></div>
+  <div class="column"><${Alarms} /><${HitRate} /><${Throughput} /><${TimeToSaved} /></div>
   <div class="column"><${RunControl} /><${Results} /></div>
   <${Strip} />
   <${Pipeline} />

@@ -10,9 +10,12 @@ const STAGES = [
 ];
 const MARKS = { starting: "…", stalled: "‖", unresponsive: "?", down: "✕" };
 
+// A control node also speaks for the hall, which says nothing of its own health.
+export const ownWarnings = (node) => node.warnings.filter((text) => !node.hall_warnings.includes(text));
+
 export const toneOf = (node) =>
   node.state === "up"
-    ? node.warnings.length
+    ? ownWarnings(node).length
       ? "warn"
       : ""
     : node.state === "starting"
@@ -26,9 +29,9 @@ function Tile({ node, bars }) {
       `buffer ${Math.round(100 * node.buffer)}% full, ${bytes(node.bytes_per_s)}/s`,
     bars.includes("credit") && `${bytes(node.granted_bytes)} granted to senders`,
     `${node.cores} cores busy`,
-    ...node.warnings,
+    ...ownWarnings(node),
   ];
-  const mark = MARKS[node.state] ?? (node.warnings.length ? "!" : "");
+  const mark = MARKS[node.state] ?? (ownWarnings(node).length ? "!" : "");
   return html`<div class="tile ${toneOf(node)} ${node.blamed ? "blamed" : ""}" data-node=${node.name}
     data-state=${node.state} title=${facts.filter(Boolean).join("\n")}>
     <span>${node.name.split("-").pop()} ${mark}</span>
@@ -56,8 +59,11 @@ function verdictOn({ nodes, bottleneck }) {
   const out = frontends.filter(({ state }) => state !== "up").length;
   if (out === frontends.length) return ["bad", "No data: no front-end is up"];
   if (out > 0) return ["warn", `No data from ${out} of ${frontends.length} front-ends`];
-  const lacking = nodes.some(({ role, state, warnings }) => role === "storage" && (state !== "up" || warnings.length > 0));
-  return [lacking || /[PL]/.test(live.trains?.strip.cells ?? "") ? "muted" : "good", "No bottleneck"];
+  const storage = nodes.filter(({ role }) => role === "storage");
+  const absent = storage.filter(({ state }) => state !== "up").length;
+  if (absent > 0) return [2 * absent > storage.length ? "bad" : "warn", `${absent} of ${storage.length} storage nodes out of service`];
+  const lacking = storage.some(({ warnings }) => warnings.length > 0);
+  return [lacking || /[SPL]/.test(live.trains?.strip.cells ?? "") ? "muted" : "good", "No bottleneck"];
 }
 
 export function Pipeline() {

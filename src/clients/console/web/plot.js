@@ -1,6 +1,6 @@
 import { clock, dated, html, rounded, useEffect, useRef, zone } from "./ui.js";
 
-export const COLOURS = ["#3fb6a8", "#f0b34b", "#8ea8ff", "#e98ac4"];
+export const COLOURS = ["#3fb6a8", "#f0b34b", "#8ea8ff", "#e98ac4", "#b5d86a", "#c9d3e0"];
 
 // `data` is uPlot's: the x values, then each series. It is drawn again when `version` changes.
 // `fromZero` is the least that the y axis reaches, if it starts at zero.

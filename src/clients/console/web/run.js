@@ -1,6 +1,6 @@
-import { bound, retire, ticked } from "./address.js";
+import { bound, change, link, retire, ticked } from "./address.js";
 import { useCommands } from "./commands.js";
-import { LabelInputs, labelsIn } from "./labels.js";
+import { LabelInputs, labelsIn, labelsOf } from "./labels.js";
 import { hallNow, live, staleness } from "./live.js";
 import { useRead } from "./reads.js";
 import { ForOperators } from "./session.js";
@@ -15,9 +15,16 @@ export function catalogStaleness() {
 export const modeOf = (run) =>
   run.dark ? "dark" : run.processing + ({ hits: ", hits only", spots: ", spots" }[run.keep] ?? "") + (run.pulses ? `, ${run.frames_per_train} pulses` : "");
 
-async function start(event, send) {
+export const sourceGapsOf = (run) =>
+  Object.entries(run.missing_sources).map(([source, trains]) => `${count(trains)} trains lack ${source}`).join(", ");
+
+// A run keeps its frames by one rule.
+const rule = (name, other) => ({ ...ticked(name), onChange: ({ target }) => change({ [name]: target.checked, [other]: false }) });
+
+async function start(event, send, refuse) {
   event.preventDefault();
   const form = new FormData(event.target);
+  if (form.has("hits") && form.has("spots")) return refuse("run", "Start", "choose hits or spots, not both");
   const mode = form.get("mode");
   const request = {
     trains: form.get("trains") === "" ? null : Number(form.get("trains")),
@@ -47,7 +54,7 @@ function DarkWarnings({ run }) {
 export function RunControl() {
   const run = live.trains?.run;
   const recording = run?.state === "recording";
-  const [outcome, send] = useCommands();
+  const [outcome, send, refuse] = useCommands();
   // The run whose stop awaits a second click.
   const [armed, setArmed] = useState(null);
   const confirming = recording && armed === run.run;
@@ -70,20 +77,24 @@ export function RunControl() {
       <${Figure} label="lost" value=${count(run?.lost ?? 0)} tone=${run?.lost ? "bad" : ""} />
       <${Figure} label="stored" value=${bytes(run?.stored_bytes ?? 0)} />
     </div>
+    ${run?.damaged && html`<a id="damaged" class="bad" href=${link("ledger", run.run, { losses: true })}><b>Damaged: storage has lost saved data of this run</b></a>`}
+    ${run && sourceGapsOf(run) && html`<p id="source-gaps" class="warn">${sourceGapsOf(run)}</p>`}
+    ${run && labelsOf(run) && html`<p id="run-labels">${labelsOf(run)}</p>`}
     ${run?.dark && run.state === "finished" && html`<${DarkWarnings} run=${run.run} />`}
     <div id="room" class="muted">Room on disk: ${live.nodes?.recording_left ? `about ${live.nodes.recording_left} of recording` : "unknown"}</div>
     <${ForOperators}>
+      <h3>Next run</h3>
       <div class="rows" onKeyDown=${ignoreEnter}><${LabelInputs} form="new-run" attributes=${bound}>
         <input name="pulses" form="new-run" placeholder="pulses" title="Such as 0-124/4" aria-label="Pulse IDs; empty for full trains" ...${bound("pulses")} />
         <input name="cells" form="new-run" placeholder="cells" title="Such as 1-32" aria-label="The pulses' memory cells; empty for the usual ones" ...${bound("cells")} /><//></div>
-      <form id="new-run" class="controls" onSubmit=${(event) => start(event, send)}>
+      <form id="new-run" class="controls" onSubmit=${(event) => start(event, send, refuse)}>
         <input name="trains" placeholder="trains" aria-label="Trains; empty for a run until stopped" ...${WHOLE_NUMBER} ...${bound("trains")} />
         <select name="mode" aria-label="Processing" ...${bound("mode")}>
           <option value="">default</option>
           ${["raw", "offset", "photons", "dark"].map((mode) => html`<option value=${mode}>${mode}</option>`)}
         </select>
-        <label title="Keep only the frames with enough lit pixels"><input name="hits" ...${ticked("hits")} /> hits</label>
-        <label class="grow" title="Keep the frames with Bragg spots instead, and 1% of all"><input name="spots" ...${ticked("spots")} /> spots</label>
+        <label title="Keep only the frames with enough lit pixels"><input name="hits" ...${rule("hits", "spots")} /> hits</label>
+        <label class="grow" title="Keep the frames with Bragg spots instead, and 1% of all"><input name="spots" ...${rule("spots", "hits")} /> spots</label>
         <button id="start" class="primary" disabled=${recording}>Start</button>
         <button id="stop" type="button" class=${confirming ? "danger" : ""} disabled=${!recording}
           onClick=${stop} onBlur=${() => setArmed(null)}>${confirming ? "Confirm" : "Stop"}</button>

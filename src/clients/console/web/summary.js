@@ -16,7 +16,7 @@ function safetyOf({ trains, freed_trains, unreadable_trains, unprotected_trains,
   const where = freed && " from this control node";
   if (unreadable_trains) return ["bad", `${count(unreadable_trains)} of ${all} cannot be read${where}.${freed}${absent}`];
   if (unprotected_trains) return ["warn", `${count(unprotected_trains)} of ${all} ${survives ? `survive only the loss of ${survives}` : "would not survive the loss of another storage node"}.${freed}${absent}`];
-  if (problems.length) return ["bad", `Its files have problems.${freed}${absent}`];
+  if (problems.length) return ["bad", `Its files have problems: ${problems[0]}.${freed}${absent}`];
   if (trains === 0) return ["muted", `It has no saved trains${soFar}.`];
   if (freed) return ["warn", `All ${all} were found.${freed}`];
   if (!redundancy) return ["warn", `All ${all} are on disk, with no redundancy.`];
@@ -28,7 +28,7 @@ export function useSafety(run) {
   const [clicks, setClicks] = useState(0);
   const storage = live.nodes?.nodes.filter(({ role }) => role === "storage") ?? [];
   const troubles = storage.filter(({ state, restarts, warnings }) => state !== "up" || restarts > 0 || warnings.length > 0);
-  const version = [clicks, run.state, run.damaged_trains, ...troubles.map((it) => [it.name, it.state, it.restarts, it.warnings.length])].join();
+  const version = [clicks, run.state, run.damaged, run.damaged_trains, ...troubles.map((it) => [it.name, it.state, it.restarts, it.warnings.length])].join();
   const read = useRead("run/safety", { run: run.run }, { version, every: 60, patience: 300 });
   const { error } = read;
   // Good news holds only until something happens to storage.

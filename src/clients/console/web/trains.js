@@ -12,6 +12,7 @@ import { Figure, Panel, bytes, html, numberIn, rounded, span, useRef } from "./u
 // Each outcome has a height as well as a colour, for those who cannot tell the colours apart.
 const CELLS = {
   C: { label: "complete", colour: "#3fb6a8", height: 0.5 },
+  S: { label: "lacks a source", colour: "#e98ac4", height: 0.62 },
   P: { label: "partial", colour: "#f0b34b", height: 0.75 },
   L: { label: "lost", colour: "#ff5d5d", height: 1 },
   w: { label: "on its way", colour: "#8ea8ff", height: 0.3 },
@@ -29,7 +30,7 @@ export function Strip() {
     const context = canvas.current.getContext("2d");
     const step = width / strip.cells.length;
     // Losses go on top, so that a narrow screen cannot hide one.
-    for (const letter of ".?CwPL") {
+    for (const letter of ".?CwSPL") {
       const cell = CELLS[letter];
       context.fillStyle = cell.colour;
       for (let at = -1; (at = strip.cells.indexOf(letter, at + 1)) >= 0;) {
@@ -71,7 +72,7 @@ function columns(...names) {
   );
   const from = known < 0 ? length - 60 : Math.min(known, length - 60);
   const times = series.hit_rate.map((_, at) => series.first_second + at);
-  return [times, ...names.map((name) => overPeriods(series[name]))].map((column) => column.slice(from));
+  return [times, ...names.map((name) => overPeriods(series[name] ?? series.phases_ms[name]))].map((column) => column.slice(from));
 }
 
 const latest = (column) => column.slice(-5).findLast((value) => value != null);
@@ -79,11 +80,14 @@ const percent = (share) => (share == null ? "–" : `${rounded(100 * share)}%`);
 const rate = (number) => (number == null ? "–" : `${bytes(number)}/s`);
 const second = () => Math.floor(live.trains?.time ?? 0);
 
+const wantsSpots = (train) => (train?.run ? train.keep === "spots" : setting("spots") !== "");
+
 export function HitRate() {
   const data = columns("hit_rate");
   const train = live.trains?.live;
+  const rule = wantsSpots(train) && !train?.run ? "by lit pixels: spots are counted only in a run · " : "";
   const note =
-    train?.corrected === false ? "needs a dark run" : html`<b>${percent(latest(data[1]))}</b>`;
+    train?.corrected === false ? "needs a dark run" : html`${rule}<b>${percent(latest(data[1]))}</b>`;
   return html`<${Panel} id="hits" title="Hit rate" note=${note} stale=${staleness("trains") || trainStaleness(train)}>
     <${Plot} data=${data} version=${live.trains} labels=${["hit rate"]} format=${percent} fromZero=${0.01} />
   <//>`;
@@ -97,6 +101,19 @@ export function Throughput() {
   ];
   return html`<${Panel} id="throughput" title="Throughput" note=${html`<${Legend} labels=${labels} />`} stale=${catalogStaleness()}>
     <${Plot} data=${data} version=${second()} labels=${labels} format=${rate} fromZero=${1e6} />
+  <//>`;
+}
+
+const PHASES = ["saved", "offer", "transfer", "processing", "storage", "verdict"];
+const time = (ms) => (ms == null ? "–" : ms < 1000 ? `${rounded(ms)} ms` : `${rounded(ms / 1000)} s`);
+
+// Of each second's slowest train.
+export function TimeToSaved() {
+  const data = columns(...PHASES);
+  const lately = data[1].slice(-3).filter((ms) => ms != null);
+  const labels = [html`<b>${time(lately.length ? Math.max(...lately) : latest(data[1]))}</b>`, ...PHASES.slice(1)];
+  return html`<${Panel} id="phases" title="Time to saved" note=${html`<${Legend} labels=${labels} />`} stale=${catalogStaleness()}>
+    <${Plot} data=${data} version=${second()} labels=${labels} format=${time} fromZero=${50} />
   <//>`;
 }
 
@@ -153,7 +170,7 @@ export function Results() {
       <${Figure} label="photons/frame" value=${rounded(train?.intensity)} />
       ${Object.entries(train?.regions ?? {}).map(([name, sum]) => html`<${Figure} label=${name} value=${rounded(sum)} />`)}
     </div>
-    <${Thresholds} tuning=${train?.tuning} ofSpots=${train?.run ? train.keep === "spots" : setting("spots") !== ""} />
+    <${Thresholds} tuning=${train?.tuning} ofSpots=${wantsSpots(train)} />
     ${
       stages.length > 0 &&
       html`<div class="muted"><${Legend} labels=${names} /></div>
