@@ -22,13 +22,16 @@ class PacketLog {
     std::atomic<Duration> cpu;                // The intake's.
     std::atomic<Instant> reader_seen;
     std::atomic<bool> dismissed;  // The front-end has stopped on purpose.
+    // The fields above keep their places, so that another release's intake can be dismissed.
+    std::atomic<bool> has_priority;
+    std::atomic<Instant> writer_seen;
   };
   // What one read from a socket gave. The kernel may join datagrams of the same size.
   struct Record {
     Instant arrived;
     std::uint32_t bytes = 0;
     std::uint32_t datagram_bytes = 0;
-    std::uint32_t drops = 0;  // By the sockets, so far.
+    std::uint32_t drops = 0;  // By the port's socket, before these datagrams.
     std::uint32_t port = 0;
     Origin origin;
   };
@@ -57,6 +60,9 @@ class PacketLog {
   [[nodiscard]] bool holds(std::uint64_t position) const;
   // The first record that will not be overwritten at once.
   [[nodiscard]] std::uint64_t oldest() const;
+  // Where a reader goes on that has been overtaken so many times since it last read all. It must
+  // hold on to a cut train for a while, so at the oldest record it may be overtaken for ever.
+  [[nodiscard]] std::uint64_t resume_at(unsigned overtaken) const;
 
  private:
   [[nodiscard]] std::byte* at(std::uint64_t position) const;
