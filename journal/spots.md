@@ -78,3 +78,7 @@ The annex also carries a `photons` run's audited frames raw, as a piece within t
 Salvage without a catalog guessed the pulses from the kept frames, and knew no audited share, so sealed files now state both.
 
 The audit goes by multiples of two irrational numbers instead of a hash, so each pulse gets its share: 1,000 ± 10 of 100,000 trains, where a hash would have a standard deviation of 31.
+
+## Later
+
+[The search was made two to four times as fast](spot-screen.md), with the same spots.

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "processing/spots/candidates.h"
 #include "processing/spots/frame_notes.h"
 
 namespace trainline {
@@ -102,6 +103,85 @@ TEST(SpotFinder, DoubtsAFrameWithRowsThatHaveNoBackgroundAtAll) {
   Image image(256, 64, 3);
   for (unsigned i = 0; i < 45; ++i) image.add_square(100 + i / 9 * 7, 3 + i % 9 * 7, 50);
   EXPECT_EQ(image.search().doubt, FrameReason::crowded);
+}
+
+// As docs/guide/spots.md has it, pixel by pixel.
+class PlainSearch {
+ public:
+  PlainSearch(const Image& image, double dispersion)
+      : image_(image),
+        cols_(static_cast<int>(image.cols)),
+        rows_(static_cast<int>(image.counts.size()) / cols_),
+        is_even_(image.counts.size()) {
+    for (int at = 0; at < rows_ * cols_; ++at) {
+      double n = 0, total = 0, squares = 0;
+      for (const int near : good_around(at, 3)) {
+        const double count = std::min<int>(image.counts[near], 6000);
+        n += 1, total += count, squares += count * count;
+      }
+      const double excess = n * squares - total * (total + n - 1);
+      const double limit = 2 * dispersion * dispersion * (n - 1) * total * total;
+      is_even_[at] = (excess <= 0 || excess * excess <= limit) && total < 3000 * n;
+    }
+  }
+
+  [[nodiscard]] bool is_candidate(int at) const {
+    return image_.counts[at] != kUnknownCount &&
+           std::ranges::none_of(good_around(at, 2), [this](int near) { return is_even_[near]; });
+  }
+
+ private:
+  [[nodiscard]] std::vector<int> good_around(int at, int reach) const {
+    std::vector<int> good;
+    for (int row = std::max(0, at / cols_ - reach); row <= std::min(rows_ - 1, at / cols_ + reach);
+         ++row) {
+      for (int col = std::max(0, at % cols_ - reach);
+           col <= std::min(cols_ - 1, at % cols_ + reach); ++col) {
+        if (image_.counts[row * cols_ + col] != kUnknownCount) good.push_back(row * cols_ + col);
+      }
+    }
+    return good;
+  }
+
+  const Image& image_;
+  int cols_, rows_;
+  std::vector<bool> is_even_;
+};
+
+TEST(SpotFinder, ItsQuickPassLosesNoCandidateWhateverTheSizeMaskOrBackground) {
+  std::mt19937 random(1);
+  std::size_t compared = 0;
+  for (int round = 0; round < 150; ++round) {
+    const std::size_t rows = 1 + random() % 50, cols = 1 + random() % 140;
+    Image image(rows, cols, std::array{0.02, 1.5, 40.0, 2900.0}[round % 4]);
+    const unsigned one_masked_in = std::array{1000, 30, 2}[round % 3];
+    const std::size_t gap_row = random() % (2 * rows), gap_col = random() % (2 * cols);
+    for (std::size_t at = 0; at < image.counts.size(); ++at) {
+      if (random() % 400 == 0) image.counts[at] += random() % (2U << random() % 15);
+      if (random() % one_masked_in == 0 || at / cols - gap_row < 6 || at % cols - gap_col < 7) {
+        image.counts[at] = kUnknownCount;
+      }
+    }
+    const double dispersion = std::array{0.5, 1.0, 2.0, 6.0, 20.0}[round % 5];
+    const PlainSearch plain(image, dispersion);
+    std::vector<bool> wanted;
+    while (wanted.size() < rows * cols)
+      wanted.push_back(plain.is_candidate(static_cast<int>(wanted.size())));
+    const auto candidates = std::ranges::count(wanted, true);
+    const auto good = std::ssize(wanted) - std::ranges::count(image.counts, kUnknownCount);
+    for (const SimdPath path : simd_paths()) {
+      using spot_finding::Index;
+      const spot_finding::CountImage view{image.counts, static_cast<Index>(rows),
+                                          static_cast<Index>(cols)};
+      spot_finding::PixelSet found;
+      ASSERT_EQ(find_candidates(view, dispersion, path, found), 2 * candidates <= good);
+      for (Index at = 0; 2 * candidates <= good && at < std::ssize(wanted); ++at) {
+        ASSERT_EQ(found.from(at / view.cols, at % view.cols) % 2 == 1, wanted[at]) << round;
+        compared += wanted[at] ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(compared, 5000U);
 }
 
 TEST(FrameNotes, TravelInAPieceThatHasNoFrames) {

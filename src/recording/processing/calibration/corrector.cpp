@@ -401,6 +401,20 @@ FrameSums Corrector::correct_with_bad_cells(std::span<const std::byte> frame, un
   return sums;
 }
 
+void Corrector::remove_masked(std::vector<std::size_t>& pixels, std::span<const std::byte> frame,
+                              unsigned position, std::optional<unsigned> cell,
+                              GainMode mode) const {
+  if (!fits(cell.value_or(position), mode)) return pixels.clear();
+  if (plan_.stage_maps)
+    return remove_masked_by_stage(plan_, {frame, cell.value_or(position), mode}, pixels);
+  const std::span gain = pixel_maps_in(plan_.shape, plan_.constants).gain;
+  const std::span bad_cells = bad_cells_in(plan_.shape, plan_.constants, position);
+  std::erase_if(pixels, [&](std::size_t pixel) {
+    return gain[pixel] == 0 ||
+           std::ranges::binary_search(bad_cells, position * gain.size() + pixel);
+  });
+}
+
 void Corrector::render(std::span<const std::byte> frame, unsigned position, std::span<float> out,
                        std::optional<unsigned> cell, GainMode mode) const {
   const Shape& shape = plan_.shape;

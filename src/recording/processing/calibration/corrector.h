@@ -65,6 +65,11 @@ class Corrector {
   void render(std::span<const std::byte> frame, unsigned position, std::span<float> out,
               std::optional<unsigned> cell = {}, GainMode mode = {}) const;
 
+  // Leaves of the pixels those to which `correct` would not give kMaskedPixel.
+  void remove_masked(std::vector<std::size_t>& pixels, std::span<const std::byte> frame,
+                     unsigned position, std::optional<unsigned> cell = {},
+                     GainMode mode = {}) const;
+
   // What a frame gives that the constants do not fit.
   [[nodiscard]] FrameSums unmeasured() const;
   [[nodiscard]] bool fits(unsigned cell, GainMode mode) const;

@@ -69,6 +69,9 @@ TRAINLINE_INLINE void prefetch_block(const T* values, std::size_t first) {
 struct Input : StageInput {
   std::int32_t ceiling = 0;
 
+  [[nodiscard]] TRAINLINE_INLINE bool is_bad(std::size_t i) const {
+    return std::isnan(pedestal[0][i] + gain[0][i]);
+  }
   template <GainStages kKind>
   [[nodiscard]] TRAINLINE_INLINE bool is_saturated(std::int32_t word) const {
     return kKind == GainStages::jungfrau ? jungfrau::is_saturated(word, ceiling) : word >= ceiling;
@@ -136,7 +139,7 @@ TRAINLINE_INLINE void calibrate_block(const Input in, std::size_t first, std::si
     const auto adc = static_cast<float>(kIsJungfrau ? word & jungfrau::kAdcBits : word);
     float value = (adc - of_stage(in.pedestal)) / of_stage(in.gain) * in.scale;
     value = choose(Input::is_invalid<kKind>(word), kNoValue, value);
-    const bool is_bad = std::isnan(in.pedestal[0][at] + in.gain[0][at]);
+    const bool is_bad = in.is_bad(at);
     State state = choose(stage == 0, State::first_stage, State::later_stage);
     state = choose(std::isnan(value), State::unknown, state);
     state = choose(in.is_saturated<kKind>(word), State::unknown, state);
@@ -202,6 +205,11 @@ class StageCorrection {
   void set_turn(unsigned turn, unsigned turns) {
     pass_.turn = turn;
     pass_.turns = turns;
+  }
+
+  [[nodiscard]] bool is_masked(std::size_t pixel) const {
+    return in_.is_bad(pixel) || (shape_.gain_stages == GainStages::jungfrau &&
+                                 jungfrau::is_invalid(word_at(in_.analog, pixel)));
   }
 
   [[nodiscard]] bool is_finished() const { return top_ >= shape_.rows; }
@@ -469,6 +477,12 @@ std::vector<FrameSums> correct_by_stage(const Corrector::Plan& plan, SimdPath pa
   }
   if (!alike.empty()) correct_alike();
   return sums;
+}
+
+void remove_masked_by_stage(const Corrector::Plan& plan, const StageFrame& frame,
+                            std::vector<std::size_t>& pixels) {
+  const StageCorrection correction(plan, best_simd_path(), frame);
+  std::erase_if(pixels, [&](std::size_t pixel) { return correction.is_masked(pixel); });
 }
 
 void find_stages(const Shape& shape, const std::optional<StageMaps>& maps,

@@ -27,6 +27,10 @@ struct StageFrame {
 std::vector<FrameSums> correct_by_stage(const Corrector::Plan& plan, SimdPath path,
                                         std::span<const StageFrame> frames);
 
+// See Corrector::remove_masked.
+void remove_masked_by_stage(const Corrector::Plan& plan, const StageFrame& frame,
+                            std::vector<std::size_t>& pixels);
+
 // The stage of each pixel: 0, 1 or 2, or 3 if it is invalid. An AGIPD's frame needs `maps`.
 void find_stages(const Shape& shape, const std::optional<StageMaps>& maps,
                  std::span<const std::uint16_t> frame, unsigned cell,
