@@ -24,7 +24,16 @@ So a short slowdown on idle links is insured as before, and a lasting one is not
 
 No train was lost in any of these. The times to saved hardly changed, since the simulated storage links were the limit either way.
 
-**The price:** a builder that dies deep in an overload takes with it the trains that have left the buffers. In the second row, with a builder killed at train 200, one train was lost. Before, one was partial.
+With 56 modules, 112 builders and 40 storage nodes at 120% load, and 400 trains:
+
+| Links | Before | After |
+|---|---|---|
+| 2.2 Gbit/s, equal | 1.18 | 0.99 |
+| 10 Gbit/s, varying | 1.20, and 3 trains lost | 1.00, and none lost |
+
+In the second, p99 to saved rose from 7.4 W to 8.7 W. The storage nodes' shares were less even in that run.
+
+**The price:** a builder that dies deep in an overload takes with it the trains that have left the buffers. In the first table's second row, with a builder killed at train 200, one train was lost. Before, one was partial.
 
 ## What failed
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "frontend/dispatch/routing.h"
 #include "sim/script.h"
 
 namespace trainline::sim {
@@ -83,6 +84,41 @@ TEST_P(Overload, OfManyBuildersPortsWastesLittle) {
   const double share = share_saved(Role::builder, model(), 150);
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 0.9), "share");
   EXPECT_GE(share, 0.35) << "it has got worse";
+}
+
+// Three whole trains are only twelve fragments here, and a train needs dozens of periods to enter.
+TEST_P(HeavyOverload, OfManyBuildersPortsGrowsTheBufferOnlyAsFarAsTheyCanUseIt) {
+  Plan plan = model();
+  const Shape shape = plan.config.detector.shape;
+  plan.config.detector.affordable_bytes = 1000 * shape.fragment_bytes();
+  Hall& hall = open(plan);
+  const auto slots = [&] { return hall.status(frontend_node(0))["slots"].get<unsigned>(); };
+  EXPECT_EQ(slots(), plan.config.detector.slots());
+  for (const NodeId node : all(Role::builder)) {
+    hall.machine(node).byte_time = Duration(7200ms) / shape.train_bytes();
+  }
+  const auto& run = start(100);
+  until_trigger(run.first + 99);
+  EXPECT_EQ(slots(), 3 * plan.config.hall.builders);
+  until([&] { return run.all_decided(); });
+  EXPECT_GE(run.tally.complete, 3 * plan.config.hall.builders);
+}
+
+// All links are alike, and a train needs twice `buffer_s` to enter its builder.
+TEST_P(HeavyOverload, IsNotCausedByABufferThatIsShorterThanATrainsEntry) {
+  const PureNoise noise;
+  Plan plan = model();
+  DetectorConfig& detector = plan.config.detector;
+  detector.shape.modules = plan.config.hall.storage = 12;
+  detector.beat.period = 500ms;
+  detector.affordable_bytes = 1000 * detector.shape.fragment_bytes();
+  plan.byte_time = 2 * detector.buffer / detector.shape.train_bytes();
+  Hall& hall = open(plan);
+  const auto& run = start(60);
+  until_trigger(run.first + 30);
+  hall.power_off(builder_node(candidate(run.first + 23, plan.config.hall.builders, 0)));
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, 60U);
 }
 
 // Known issue 3.5.

@@ -38,7 +38,7 @@ PROFILES["khz"] = Profile(HallSpec(Shape(4, 1, 32, 64), 4, 4, rate_hz=2000), Fal
 
 class Rig:
     def __init__(self, profile, folder, inputs, stack):
-        self.base = profile.spec
+        self.base = replace(profile.spec, fixed_buffer=True)
         self.emulated = profile.emulated
         self.folder = folder
         self.stack = stack
@@ -77,7 +77,9 @@ class Rig:
         """A running hall that has taken a dark run, so that it records with offset correction."""
         spec = spec or self.spec()
         emulated = self.emulated and spec.replay_file and "source" not in spec.detector_keys
-        hall = self.configure(self.with_udp(spec) if emulated else spec, **options)
+        hall = self.configure(
+            self.with_udp(spec, **spec.buffer_keys()) if emulated else spec, **options
+        )
         hall.start()
         if emulated:
             self.emulate(hall)

@@ -25,6 +25,7 @@ class HallSpec:
     bright: bool = False  # Synthetic frames that shrink as little as measured ones do.
     detector_keys: Mapping[str, object] = field(default_factory=dict)  # More keys for [detector].
     states_keys: bool = True  # Fill in the keys that a real detector has no default for.
+    fixed_buffer: bool = False  # The buffer holds `buffer_s` of raw frames, and never grows.
 
     def nodes(self, *roles: str) -> list[str]:
         """The data-path and control nodes, or those with these roles."""
@@ -58,12 +59,22 @@ class HallSpec:
             detector["scene"] = "bright"
         if self.replay_file:
             detector |= {"source": "replay", "replay_file": self.replay_file}
+        # A detector that sends for itself may be faster than configured, and its buffer then grows.
+        if self.detector_keys.get("source") not in ("udp", "plugin"):
+            detector |= self.buffer_keys()
         detector |= self.detector_keys
         toml = self.extra_toml
         if self.states_keys and detector.get("source", "synthetic") != "synthetic":
             toml = _state_keys(detector, toml)
         tables = [_table("hall", hall), _table("hosts", self.hosts), _table("detector", detector)]
         file.write_text("\n".join([*tables, toml]), encoding="utf-8")
+
+    def buffer_keys(self) -> dict[str, object]:
+        """None where the default cannot grow anyway, so that earlier releases read the file too."""
+        slots = max(1, int(self.buffer_s * self.rate_hz + 1e-6))
+        if not self.fixed_buffer or slots >= 3 * max(self.shape.modules, self.builders):
+            return {}
+        return {"buffer_gb": slots * self.shape.fragment_bytes / 1e9}
 
 
 def _state_keys(detector: dict[str, object], toml: str) -> str:

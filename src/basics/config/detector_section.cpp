@@ -18,19 +18,6 @@ namespace fs = std::filesystem;
 constexpr double kMaxFragmentBytes = 1e9;
 constexpr double kFastestByArrivalsHz = 175;
 
-// The last front-ends hold a fragment until its whole train has entered one builder, so larger
-// trains need a longer buffer. It grows in whole seconds, while a front-end can afford that.
-Duration default_buffer(const DetectorConfig& detector) {
-  constexpr double kSecondsPerTrainByte = 1.5 / kGiga;
-  constexpr double kAffordableBytes = 4 * kGiga;
-  const double needed = kSecondsPerTrainByte * static_cast<double>(detector.shape.train_bytes());
-  const double affordable = kAffordableBytes /
-                            static_cast<double>(detector.shape.fragment_bytes()) *
-                            to_seconds(detector.beat.period);
-  return std::max(detector.buffer,
-                  from_seconds(std::min(std::ceil(needed), std::floor(affordable))));
-}
-
 Glitch read_glitch(Section& section, unsigned modules) {
   Glitch glitch;
   const auto kind =
@@ -146,8 +133,10 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
   if (const auto rate = section.number("train_rate_hz", 0.01, 10'000)) {
     detector.beat.period = from_seconds(1 / *rate);
   }
-  detector.buffer = default_buffer(detector);
   read_seconds(section, "buffer_s", detector.buffer, 0.001, 3600);
+  if (const auto size = section.number("buffer_gb", 1e-9, 10'000)) {
+    detector.buffer_bytes = std::llround(*size * kGiga);
+  }
   detector.replay_file =
       (folder / section.path("replay_file").value_or("input/module{module}.h5")).lexically_normal();
   detector.replay_dataset = section.text("replay_dataset").value_or(detector.replay_dataset);
@@ -182,6 +171,11 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
     section.fail("buffer_s", fmt::format("buffer_s x train_rate_hz must be from 1 to {} trains, "
                                          "but is {:g}",
                                          DetectorConfig::kMaxSlots, trains));
+  }
+  if (detector.room() < 1 || detector.room() > DetectorConfig::kMaxSlots) {
+    section.fail("buffer_gb", fmt::format("must hold from 1 to {} raw fragments, of {:g} GB each",
+                                          DetectorConfig::kMaxSlots,
+                                          static_cast<double>(shape.fragment_bytes()) / kGiga));
   }
 }
 

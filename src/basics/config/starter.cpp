@@ -43,7 +43,7 @@ frames_per_train = {frames}
 rows = 512
 cols = 128
 train_rate_hz = 10
-# A front-end holds this much beam, and no more. The default is longer for very large trains.
+# A front-end holds at least this much beam, and more if slow links need it and memory allows.
 # buffer_s = 2.0
 # "synthetic", "replay" to play images from HDF5 files, "udp" to receive a JUNGFRAU's packets,
 # or "plugin" for any other detector.

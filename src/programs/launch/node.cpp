@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/process.h"
+#include "config/buffer_memory.h"
 #include "config/load.h"
 #include "config/spelling.h"
 #include "launch/boot.h"
@@ -44,7 +45,7 @@ bool run_node(const Config& config, NodeId self) {
   const LogFile log(config.node_dir(self) / "node.log");
   spdlog::info("{} starts as process {}", node_name(self), ::getpid());
   try {
-    serve_role(config, self);
+    serve_role(with_buffer_for(config, self), self);
   } catch (const std::exception& error) {
     spdlog::critical("{}", error.what());
     throw;

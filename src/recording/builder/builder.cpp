@@ -172,7 +172,8 @@ void Builder::repeat_stored_claims(unsigned module) {
     if (present.contains(module)) claims.push_back(stored_claim(train, present, module));
   });
   if (claims.empty()) return;
-  const auto kept = static_cast<std::ptrdiff_t>(config_.detector.most_slots());
+  const auto kept = std::max(static_cast<std::ptrdiff_t>(config_.detector.most_slots()),
+                             attempts_.keep() / config_.detector.beat.period);
   claims.erase(claims.begin(), claims.end() - std::min(kept, std::ssize(claims)));
   host_.send(frontend_node(module),
              Claims{admission_.quote(), std::move(claims), host_.now() - meter_.heard(module)});
@@ -462,15 +463,18 @@ bool Builder::stalled() {
          });
 }
 
-// It has bytes to move of a train that storage is slow to get, or that has used up half of its time
-// in the front-ends' buffers.
+// It has bytes to move of a train that storage is slow to get, or that is old: over half of
+// `buffer_s`, or where trains need longer than that to enter, twice their time.
 bool Builder::is_behind() {
-  return std::ranges::any_of(attempts_.heads(), [this](TrainKey train) {
+  const Duration usual = ScheduleTimes::kMargin * meter_.train_time().value_or(0ns);
+  const Duration longest =
+      std::max(config_.detector.buffer / 2, std::min(usual, attempts_.keep() / 2));
+  return std::ranges::any_of(attempts_.heads(), [&](TrainKey train) {
     const OpenAttempts::Open& open = attempts_.all().at(train);
     const Run* run = mirror_.catalog().find(train.run);
     if (run == nullptr || open.attempt.unstored() <= 0) return false;
     const Duration age = host_.wall() - run->settings.beat.trigger_of(train.train);
-    return open.attempt.waited() > context_.times.takeover || age > config_.detector.buffer / 2;
+    return open.attempt.waited() > context_.times.takeover || age > longest;
   });
 }
 
@@ -501,7 +505,8 @@ void Builder::send_claims(std::optional<TrainKey> only) {
   if (!only) claimed_ = host_.now();
   quoted_ = present;
   // Without a measurement, pressed front-ends take the backlog to last as long as their buffers.
-  const Duration assumed = present.train_time.value_or(config_.detector.buffer);
+  const Duration assumed =
+      present.train_time.value_or(std::max(config_.detector.buffer, attempts_.keep()));
   quoted_busy_until_ = host_.now() + from_seconds(present.unstored * to_seconds(assumed));
   for (unsigned module = 0; module < modules(); ++module) {
     by_module[module].last_heard = host_.now() - meter_.heard(module);

@@ -59,6 +59,7 @@ class OpenAttempts {
 
   // How long the front-ends can keep a fragment.
   void note_keep(Duration keep) { keep_ = keep; }
+  [[nodiscard]] Duration keep() const { return keep_; }
   Attempt& add(TrainKey train, Attempt attempt, std::uint64_t memory);
   void erase(TrainKey train);
   // Null if there is none. The caller may change it, until its next call of another method.

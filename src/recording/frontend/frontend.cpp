@@ -92,7 +92,7 @@ void Frontend::describe(nlohmann::json& status) {
   status.update({{"ready", mirror_.is_ready()},
                  {"stalled", digitizer_.stalled()},
                  {"warnings", warnings},
-                 {"slots", buffer_.slots()},
+                 {"slots", buffer_.room()},
                  {"free_slots", buffer_.free_slots()},
                  {"open_trains", buffer_.all().size() + buffer_.anteroom().size()},
                  {"trains_read", digitizer_.trains_read()},

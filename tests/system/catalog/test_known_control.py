@@ -11,9 +11,10 @@ def test_a_train_that_the_only_builder_stores_beyond_a_cut_is_saved(rig):
     assert await_verdict(hall, run, held)["outcome"] != "lost"
 
 
-@known("a train that takes longer to enter a builder than the buffer lasts wastes its link")
+@known("messages wait for seconds in so slow a port, and its builder is taken for silent")
 def test_builders_with_very_slow_links_save_nine_tenths_of_what_those_carry(rig):
-    spec = rig.spec(noise=True, modules=2, frames=64, builders=6, storage=3, rate_hz=3)
+    sizes = {"modules": 2, "frames": 64, "builders": 6, "storage": 3}
+    spec = rig.spec(noise=True, rate_hz=3, fixed_buffer=False, **sizes)
     hall = rig.start(spec, dark=False, apart=spec.nodes("builder"))
     for node in spec.nodes("builder"):
         rig.stack.enter_context(rig.network.capped(node, spec.shape.train_bytes / 3))

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "config/addresses.h"
+#include "config/buffer_memory.h"
 
 namespace trainline {
 namespace {
@@ -47,17 +48,34 @@ TEST_F(Load, AnEmptyFileIsTheWholeHall) {
   EXPECT_EQ(listen_host(config, control_node(0)), "127.0.0.1");
 }
 
-TEST_F(Load, TheDefaultBufferGrowsWithTheTrain) {
-  EXPECT_EQ(load("detector.modules = 1").detector.buffer, 2s);
-  EXPECT_EQ(load("detector.modules = 28").detector.buffer, 2s);
-  EXPECT_EQ(load("detector.modules = 56").detector.buffer, 4s);
-  EXPECT_EQ(load("detector = {modules = 56, train_rate_hz = 4}").detector.buffer, 4s);
-  EXPECT_EQ(load("detector = {modules = 56, buffer_s = 1}").detector.buffer, 1s);
+std::size_t room_with(Config config, double memory_gb) {
+  config.detector.affordable_bytes =
+      affordable_buffer(config, frontend_node(0), static_cast<std::uint64_t>(memory_gb * 1e9));
+  return config.detector.room();
 }
 
-TEST_F(Load, TheDefaultBufferDoesNotGrowPastFourGigabytes) {
-  EXPECT_EQ(load("detector.modules = 128").detector.buffer, 8s);
-  EXPECT_EQ(load("detector = {modules = 56, train_rate_hz = 100}").detector.buffer, 2s);
+TEST_F(Load, TheDefaultBufferHoldsThreeTrainsOrItsSecondsWhicheverIsMore) {
+  EXPECT_EQ(room_with(load("detector.modules = 1"), 10'000), 20);
+  EXPECT_EQ(room_with(load("detector.modules = 56"), 10'000 * 56), 3 * 56);
+  EXPECT_EQ(room_with(load("detector = {modules = 56, buffer_s = 20}"), 10'000 * 56), 200);
+}
+
+TEST_F(Load, TheDefaultBufferGrowsOnlyWithinItsShareOfTheMachine) {
+  const double fragment_gb = 352 * 512 * 128 * 2 / 1e9;
+  EXPECT_EQ(room_with(load(""), 16), 20);
+  EXPECT_EQ(room_with(load(""), 30.5 * fragment_gb * 16 * 4), 30);
+  const std::string apart = "hosts.frontend-0 = 'fe'\ndetector.modules = 56\n";
+  EXPECT_EQ(room_with(load(apart), 16), 3 * 56);
+  EXPECT_EQ(room_with(load(apart), 100.5 * fragment_gb * 2), 100);
+  EXPECT_EQ(room_with(load(apart + "hosts.frontend-1 = 'fe'"), 100.5 * fragment_gb * 2), 50);
+}
+
+TEST_F(Load, ABufferOfAGivenSizeHasThatToTheNearestFragment) {
+  EXPECT_EQ(room_with(load("detector.buffer_gb = 0.92"), 10'000), 20);
+  EXPECT_EQ(room_with(load("detector.buffer_gb = 0.46"), 10'000), 10);
+  EXPECT_EQ(room_with(load("detector.buffer_gb = 46.137"), 16), 1000);
+  EXPECT_THAT(refusal("detector.buffer_gb = 0.01"),
+              AllOf(HasSubstr("detector.buffer_gb:"), HasSubstr("from 1 to")));
 }
 
 TEST_F(Load, ReadsAFileAsWindowsSavesIt) {

@@ -52,6 +52,7 @@ def _spec(step: Step, rate_hz: float) -> HallSpec:
         hosts=step.layout.nodes,
         extra_toml="\n".join(options.toml),
         bright=options.bright,
+        fixed_buffer=bool(options.slots),
     )
 
 

@@ -51,6 +51,7 @@ def main() -> None:
         builders=40,
         storage=8,
         buffer_s=2.0,
+        default_buffer=False,
         bright=False,
         sender_queue_kib=HOST_QUEUE_KIB,
     )

@@ -37,17 +37,27 @@ def model(
     builders: int,
     storage: int,
     buffer_s: float,
+    default_buffer: bool,
     bright: bool,
     sender_queue_kib: int,
 ) -> None:
     """Records a run for each case, with frames and 10 Gbit/s links that are both --shrink times
     smaller, and checks every pixel. A pause lasts 3 s, and other faults to the end of the run. A
     slow link has a tenth of its speed. A switch port queues 256 KiB, and a host --sender-queue-kib
-    of what it sends. It needs root."""
+    of what it sends. Front-ends hold just --buffer-s of raw frames, or with --default-buffer what
+    they would by default. It needs root."""
     if unknown := set(cases.split(",")) - set(CASES.split(",")):
         raise SystemExit(f"bench/scale: {unknown.pop()} is not one of {CASES}")
     shape, link = Shape(modules, 352, 512 // shrink, 128), LINK_BYTES_PER_S / shrink
-    spec = HallSpec(shape, builders, storage, rate_hz=rate, buffer_s=buffer_s, bright=bright)
+    spec = HallSpec(
+        shape,
+        builders,
+        storage,
+        rate_hz=rate,
+        buffer_s=buffer_s,
+        bright=bright,
+        fixed_buffer=not default_buffer,
+    )
     with networked(spec, data_dir, spec.nodes()) as (hall, network), ExitStack() as caps:
         network.sender_queue_kib = sender_queue_kib
         for node in spec.nodes("frontend", "builder", "storage"):

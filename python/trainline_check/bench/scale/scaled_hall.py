@@ -73,7 +73,9 @@ def check_options(faults_named: list[str], halls: int) -> None:
 @contextmanager
 def scaled_hall(cell: Cell, shrink: int, data_dir: Path) -> Iterator[ScaledHall]:
     """It has taken a dark run, and is idle. The storage nodes' disks are in memory."""
-    spec = HallSpec(Shape(16, 352, 512 // shrink, 128), 40, cell.storage, bright=cell.bright)
+    spec = HallSpec(
+        Shape(16, 352, 512 // shrink, 128), 40, cell.storage, bright=cell.bright, fixed_buffer=True
+    )
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory("", "scale-", data_dir)))
         base_port = stack.enter_context(own_ports())

@@ -14,7 +14,7 @@ namespace {
 constexpr int kMargin = ScheduleTimes::kMargin;
 // A builder's measurements are low while its connections gather speed, and just after a TCP timeout
 // or a wait for a CPU. So it is raced only once its promises have been late for this part of the
-// buffer's time.
+// horizon.
 constexpr int kWarmUp = 16;
 // A builder's other reasons for giving a train up are true of only some of its modules.
 constexpr std::array kOfTheTrain{Reason::overload, Reason::no_builder, Reason::no_storage,
@@ -98,6 +98,8 @@ void Dispatcher::on_tick(bool readouts_lag, bool catalog_works) {
   if (!catalog_works) catalog_failed_at_ = host_.now();
   pace_.set_period(buffer_.period());
   quickest_ = board_.quickest().value_or(0ns);
+  // Slow builders may have no measurement to quote before the buffer is full.
+  if (!buffer_.is_empty()) buffer_.note_train_time(std::max(quickest_, pace_.usual_intake()));
   pressed_ = readouts_lag || buffer_.pressed();
   for (const unsigned builder : buffer_.index().claimed() | std::views::keys) hearing_of(builder);
   sweep();
@@ -459,12 +461,24 @@ void Dispatcher::weigh_promise(TrainKey train, Claimant& claimant) const {
   }
 }
 
-Duration Dispatcher::longest_attempt() const { return pace_.longest_attempt(buffer_.lifetime()); }
+// The time that trains are scheduled within: that of three attempts, or of `buffer_s`. A buffer
+// that lasts longer is a reserve, and no reason to put up with a slow builder.
+Duration Dispatcher::horizon() const {
+  return std::clamp(DetectorConfig::kAttemptsOfRoom * quickest_, buffer_.least_lifetime(),
+                    buffer_.lifetime());
+}
 
-// Half of the buffer's time is kept for a second attempt, should this one fail at its end.
+// How long a train may queue for its builder, which gives it up after the patience.
+Duration Dispatcher::longest_keep() const {
+  return std::clamp(patience_ / kMargin, horizon(), buffer_.lifetime());
+}
+
+Duration Dispatcher::longest_attempt() const { return pace_.longest_attempt(horizon()); }
+
+// Half of the time is kept for a second attempt, should this one fail at its end.
 bool Dispatcher::is_late(const Fragment& fragment, const Claimant& claimant) const {
-  return claimant.finish() > std::min(fragment.since + buffer_.lifetime() / kMargin,
-                                      claimant.since + longest_attempt());
+  return claimant.finish() >
+         std::min(fragment.since + horizon() / kMargin, claimant.since + longest_attempt());
 }
 
 // In an overload every port is full, and a second attempt takes the place of a train.
@@ -491,7 +505,7 @@ bool Dispatcher::waits_for_module_0(TrainKey train, Search& search) const {
 }
 
 bool Dispatcher::overflows() const {
-  return host_.now() - std::max(buffer_.last_overflow(), shed_at_) < buffer_.lifetime();
+  return host_.now() - std::max(buffer_.last_overflow(), shed_at_) < horizon();
 }
 
 // In an overload the oldest trains are about to be shed, each front-end's at another moment. Of a
@@ -706,7 +720,7 @@ bool Dispatcher::is_worthwhile(const Fragment& fragment, const Rivals& all, Purp
   const Instant clearly_later =
       now + std::max(time * kMargin, std::max(time, choice.finish) + times_.takeover);
   const Duration warm_up =
-      from_seconds(std::ldexp(to_seconds(lifetime) / kWarmUp, excess_tries(fragment)));
+      from_seconds(std::ldexp(to_seconds(horizon()) / kWarmUp, excess_tries(fragment)));
   return std::ranges::none_of(fragment.claimants | std::views::values, [&](const Claimant& it) {
     return all.is_promising(it) &&
            (it.finish() < clearly_later || now - it.late_since.value_or(now) < warm_up);
@@ -715,13 +729,13 @@ bool Dispatcher::is_worthwhile(const Fragment& fragment, const Rivals& all, Purp
 
 bool Dispatcher::offer(TrainKey train, Fragment& fragment, Purpose want) {
   const Instant now = host_.now();
-  const Duration lifetime = buffer_.lifetime();
   const bool is_first = is_untouched(fragment);
   if (is_first && !pace_.may_offer()) return false;
   if (fragment.search.due_since && waits_for_module_0(train, fragment.search)) return true;
   const Offer::Kind kind = want == Purpose::copy ? Offer::Kind::copy : Offer::Kind::build;
-  const std::optional<QuoteBoard::Choice> choice = board_.choose(
-      train.train, fragment, want, lifetime, pressed_ || overflows() || excess_tries(fragment) > 0);
+  const std::optional<QuoteBoard::Choice> choice =
+      board_.choose(train.train, fragment, want, longest_keep(),
+                    pressed_ || overflows() || excess_tries(fragment) > 0);
   const Rivals all = rivals(train, fragment);
   if (!choice || !is_worthwhile(fragment, all, want, *choice)) {
     fragment.search.due_since.reset();
@@ -753,7 +767,7 @@ void Dispatcher::send_offer(unsigned builder, TrainKey train, const Fragment& fr
   check(fragment.state == Fragment::State::present, "only a fragment that is present is offered");
   reach_.note_offer(builder, kind);
   host_.send(builder_node(builder),
-             Offer{train, kind, fragment.size(), buffer_.lifetime(), pressed_, fragment.evidence});
+             Offer{train, kind, fragment.size(), longest_keep(), pressed_, fragment.evidence});
   tell_of_stored(builder, train, fragment);  // Before it has any byte of the fragment.
 }
 

@@ -75,6 +75,8 @@ class Dispatcher {
   [[nodiscard]] bool can_afford_copy() const;
   void pay_for_copy();
   void weigh_promise(TrainKey train, Claimant& claimant) const;
+  [[nodiscard]] Duration horizon() const;
+  [[nodiscard]] Duration longest_keep() const;
   [[nodiscard]] Duration longest_attempt() const;
   [[nodiscard]] bool is_late(const Fragment& fragment, const Claimant& claimant) const;
   [[nodiscard]] Duration longest_silence() const;

@@ -8,32 +8,12 @@ FragmentBuffer::FragmentBuffer(Host& host, const Config& config, TrainLog& log)
     : host_(host),
       log_(log),
       reach_(host, config),
-      // A train that has waited for the next one (id_order.h) comes together with that.
-      fewest_slots_(std::max<std::size_t>(config.detector.slots(),
-                                          config.detector.gives_train_ids() ? 2 : 1)),
-      most_slots_(std::max(config.detector.most_slots(), fewest_slots_)),
-      span_(config.detector.beat.period * static_cast<Duration::rep>(fewest_slots_)),
-      slots_(fewest_slots_),
+      size_(config),
       slot_bytes_(config.detector.shape.fragment_bytes()),
-      period_(config.detector.beat.period),
       has_bunches_(ScheduleTimes(config).bunch > 1),
       footprint_(static_cast<double>(slot_bytes_)),
       index_(config.detector.beat.step),
       anteroom_(config.detector.beat.step) {}
-
-void FragmentBuffer::note_trigger(Instant time) {
-  while (!triggers_.empty() &&
-         (time - triggers_.front() > span_ || triggers_.size() > DetectorConfig::kMaxSlots)) {
-    triggers_.pop_front();
-  }
-  const std::size_t trains = std::max(triggers_.size(), fewest_slots_);
-  triggers_.push_back(time);
-  const std::size_t slots = std::min(trains, most_slots_);
-  // Second copies are timed by the room that there was, so room that is in use is not taken back.
-  if (slots < slots_ && 2 * slots_for(load_) > slots) return;
-  slots_ = slots;
-  period_ = span_ / static_cast<Duration::rep>(trains);
-}
 
 bool FragmentBuffer::admit(TrainKey train, PackedStream stream, bool catching_up,
                            Evidence evidence) {
@@ -56,7 +36,7 @@ bool FragmentBuffer::admit(TrainKey train, PackedStream stream, bool catching_up
 void FragmentBuffer::look_for_absence(bool catching_up) {
   const Instant now = host_.now();
   const Duration slept = host_.steady() - now;
-  const bool has_woken = slept - std::exchange(slept_, slept) > span_;
+  const bool has_woken = slept - std::exchange(slept_, slept) > size_.span();
   if (has_woken) woke_at_ = now;
   // It listens while it catches up, so the questions of that time count.
   const bool fell_behind = !std::exchange(was_catching_up_, catching_up) && catching_up;
@@ -65,7 +45,7 @@ void FragmentBuffer::look_for_absence(bool catching_up) {
 
 // False if the new fragment is dropped instead.
 bool FragmentBuffer::make_room(TrainKey train, const PackedStream& stream, bool catching_up) {
-  while (slots_for(load_ + stream) > slots_) {
+  while (slots_for(load_ + stream) > room()) {
     // The reason counts only if that builder never gets the train saved.
     if (const std::optional<TrainKey> held = choose_held_victim()) {
       const Fragment& evicted = *present_.at(*held);
@@ -164,15 +144,15 @@ std::size_t FragmentBuffer::slots_for(Load load) const {
   return std::min(load.fragments, (load.bytes + slot_bytes_ - 1) / slot_bytes_);
 }
 
-Duration FragmentBuffer::lifetime() const {
+Duration FragmentBuffer::time_to_fill(std::size_t slots) const {
   const double packing = std::max(1.0, static_cast<double>(slot_bytes_) / footprint_);
-  return from_seconds(to_seconds(period_) * static_cast<double>(slots_) * packing);
+  return from_seconds(to_seconds(period()) * static_cast<double>(slots) * packing);
 }
 
 // Trains that are saved out of turn leave their room to those that are late.
 Instant FragmentBuffer::safe_until(const Fragment& fragment) const {
-  const Duration room = lifetime() - period_ * static_cast<Duration::rep>(load_.fragments - 1);
-  return std::max(fragment.since + lifetime(), host_.now() + room);
+  const Duration left = lifetime() - period() * static_cast<Duration::rep>(load_.fragments - 1);
+  return std::max(fragment.since + lifetime(), host_.now() + left);
 }
 
 void FragmentBuffer::drop(TrainKey train, Reason reason) {
@@ -230,7 +210,7 @@ Fragment* FragmentBuffer::find(TrainKey train) {
 bool FragmentBuffer::pressed() const {
   const Load waiting{index_.in(Group::waiting).size() + anteroom_.size(),
                      index_.waiting_bytes() + anteroom_.bytes()};
-  return waiting.fragments > 1 && slots_for(waiting) * 5 > slots_ * 3;
+  return waiting.fragments > 1 && slots_for(waiting) * 5 > room() * 3;
 }
 
 bool FragmentBuffer::is_alone_in_falling_behind() const {

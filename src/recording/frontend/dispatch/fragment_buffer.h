@@ -1,10 +1,10 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 
 #include "config/config.h"
 #include "frontend/dispatch/anteroom.h"
+#include "frontend/dispatch/buffer_size.h"
 #include "frontend/dispatch/fragment_index.h"
 #include "frontend/dispatch/reach.h"
 #include "protocol/indexed_map.h"
@@ -14,9 +14,8 @@ namespace trainline {
 
 // The fragments that a front-end keeps until their trains are saved. They are freed in any order.
 //
-// Its size is `buffer_s` of raw data, and is counted in slots. A slot is the bytes of one raw
-// fragment. So it has room for `slots()` fragments that do not pack, and for more that do.
-// If the detector is faster than configured, there are more slots, up to `most_slots()`.
+// Its size is counted in slots. A slot is the bytes of one raw fragment. So it holds `room()`
+// fragments that do not shrink, and more that do.
 class FragmentBuffer {
  public:
   using Fragments = IndexedMap<TrainKey, Fragment>;
@@ -24,7 +23,9 @@ class FragmentBuffer {
   FragmentBuffer(Host& host, const Config& config, TrainLog& log);
 
   // The detector had a train then, by its own clock.
-  void note_trigger(Instant time);
+  void note_trigger(Instant time) { size_.note_trigger(time, slots_for(load_)); }
+  // A train needs so long to enter a builder.
+  void note_train_time(Duration time) { size_.note_train_time(time, slots_for(load_)); }
   // Keeps a new fragment, and drops old ones to make room. If an overload has already spent bytes
   // on the train of every old one, the new one is dropped instead. False if it waits in the
   // anteroom, and so needs no tending yet.
@@ -64,7 +65,9 @@ class FragmentBuffer {
   [[nodiscard]] const IndexedMap<TrainKey, Fragment*>& present() { return present_; }
 
   // How long there is room for a new fragment, if trains keep coming and pack as these have.
-  [[nodiscard]] Duration lifetime() const;
+  [[nodiscard]] Duration lifetime() const { return time_to_fill(size_.room()); }
+  // The same if it had room for no more than `buffer_s` of raw frames.
+  [[nodiscard]] Duration least_lifetime() const { return time_to_fill(size_.recent()); }
   // Until then a fragment that is present stays, even if no more trains are saved.
   [[nodiscard]] Instant safe_until(const Fragment& fragment) const;
 
@@ -72,10 +75,12 @@ class FragmentBuffer {
   [[nodiscard]] bool pressed() const;
   // No builder says that most front-ends are pressed.
   [[nodiscard]] bool is_alone_in_falling_behind() const;
-  [[nodiscard]] std::size_t slots() const { return slots_; }
+  [[nodiscard]] std::size_t room() const { return size_.room(); }
+  // Of that, what `buffer_s` of trains fill.
+  [[nodiscard]] std::size_t slots() const { return size_.recent(); }
   // Between trains, as configured or shorter.
-  [[nodiscard]] Duration period() const { return period_; }
-  [[nodiscard]] std::size_t free_slots() const { return slots_ - slots_for(load_); }
+  [[nodiscard]] Duration period() const { return size_.period(); }
+  [[nodiscard]] std::size_t free_slots() const { return room() - slots_for(load_); }
   [[nodiscard]] std::uint64_t overflows() const { return overflows_; }
   [[nodiscard]] Instant last_overflow() const { return last_overflow_; }
 
@@ -90,6 +95,7 @@ class FragmentBuffer {
   };
 
   [[nodiscard]] std::size_t slots_for(Load load) const;
+  [[nodiscard]] Duration time_to_fill(std::size_t slots) const;
   [[nodiscard]] std::optional<TrainKey> choose_victim(bool catching_up);
   [[nodiscard]] std::optional<TrainKey> choose_held_victim() const;
   [[nodiscard]] std::optional<TrainKey> or_older_in_anteroom(std::optional<TrainKey> train) const;
@@ -107,13 +113,8 @@ class FragmentBuffer {
   Host& host_;
   TrainLog& log_;
   Reach reach_;
-  std::size_t fewest_slots_;
-  std::size_t most_slots_;
-  Duration span_;                 // `buffer_s`, in whole configured periods.
-  std::deque<Instant> triggers_;  // Those within that time of the newest.
-  std::size_t slots_;
+  BufferSize size_;
   std::size_t slot_bytes_;
-  Duration period_;
   bool has_bunches_;
   double footprint_;  // The running mean.
   Load load_;         // Of those that are present.
@@ -125,7 +126,7 @@ class FragmentBuffer {
   Instant last_overflow_{};
   Instant late_until_{};
   Duration slept_{};   // The steady clock's lead over the time in which this process has run.
-  Instant woke_at_{};  // From a pause of over `span_`.
+  Instant woke_at_{};  // From a pause of over `buffer_s`.
   bool was_catching_up_ = false;
 };
 

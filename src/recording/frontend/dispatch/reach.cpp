@@ -9,7 +9,7 @@ namespace {
 constexpr int kMargin = ScheduleTimes::kMargin;
 
 Duration shortest_stay(const DetectorConfig& detector) {
-  const auto slots = static_cast<Duration::rep>(detector.slots());
+  const auto slots = static_cast<Duration::rep>(std::min(detector.slots(), detector.room()));
   return std::min(detector.buffer, detector.beat.period * slots);
 }
 
