@@ -26,7 +26,8 @@ A larger buffer must not make the hall slower to react. With 56 modules on fast 
 | When a copy is due, and when a front-end is pressed | The room |
 | How long a train may queue for a builder | The room, but no more than half of `patience_s` |
 | When a builder stops streaming because it is behind | 2 W, but at least half of `buffer_s` |
-| Waiting for packets, triggers and silent front-ends | `buffer_s` |
+| How long an attempt waits for a silent front-end | `buffer_s`, plus as much as W exceeds a third of that |
+| Waiting for packets and triggers | `buffer_s` |
 
 ## What it gains
 

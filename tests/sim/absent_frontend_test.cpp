@@ -26,6 +26,34 @@ class AbsentFrontend : public Script {
   }
 };
 
+// Attempts are older than `buffer_s` here without having waited for anybody.
+TEST_P(AbsentFrontend, ForLessThanItsBufferLastsIsWaitedForWhereTrainsEnterSlowly) {
+  const PureNoise noise;
+  Plan plan = small_hall();
+  DetectorConfig& detector = plan.config.detector;
+  detector.shape = {.modules = 3, .frames = 16, .rows = 4, .cols = 32};
+  detector.beat.period = 2s;
+  detector.affordable_bytes = 1000 * detector.shape.fragment_bytes();
+  plan.config.network.port_queue_bytes = 512;
+  plan.byte_time = 2 * detector.buffer / detector.shape.train_bytes();
+  Hall& hall = open(plan);
+  std::ptrdiff_t given_up = 0;
+  hall.network.tap = [&](NodeId /*from*/, NodeId /*to*/, const Message& message) {
+    if (const auto* claims = std::get_if<Claims>(&message)) {
+      given_up += std::ranges::count(claims->claims, Claim::Need::lacking, &Claim::need);
+    }
+    return true;
+  };
+  const auto& run = start(10);
+  until_trigger(run.first + 5);
+  hall.wait(100ms);
+  suffer(pause(hall, frontend_node(2)), 1500ms);
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, 10U);
+  EXPECT_EQ(given_up, 0);
+  hall.network.tap = nullptr;
+}
+
 TEST_P(AbsentFrontend, ThatStaysDeadSendsNoTrainToTwoBuilders) {
   Hall& hall = open();
   const auto& run = start(200);

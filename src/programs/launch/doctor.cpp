@@ -340,10 +340,11 @@ class Doctor {
     const auto has = static_cast<double>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
     // Beside its buffer, a front-end has its dark offsets and the fragment that it is packing.
     // With UDP, its intake process keeps as much again.
-    const unsigned copies = config_.detector.source == DetectorConfig::Source::udp ? 2 : 1;
+    const DetectorConfig& detector = config_.detector;
+    const bool has_intake = detector.source == DetectorConfig::Source::udp;
+    const std::size_t fragments = detector.room() + 2 + (has_intake ? detector.slots() + 2 : 0);
     const auto buffers =
-        static_cast<double>(count(Role::frontend) * (config_.detector.slots() + 2) * copies *
-                            config_.detector.shape.fragment_bytes());
+        static_cast<double>(count(Role::frontend) * fragments * detector.shape.fragment_bytes());
     const double most =
         buffers + static_cast<double>(count(Role::builder) * config_.hall.builder_memory_bytes +
                                       count(Role::storage) * config_.hall.storage_memory_bytes);
@@ -352,7 +353,9 @@ class Doctor {
         "take {:.1f} GB in all",
         has / kGiga, buffers / kGiga, most / kGiga);
     if (buffers > has) {
-      note(problem, text, "Spread the front-ends over more machines, or lower detector.buffer_s.");
+      note(problem, text,
+           fmt::format("Spread the front-ends over more machines, or lower detector.{}.",
+                       detector.buffer_bytes ? "buffer_gb" : "buffer_s"));
     } else if (most > has) {
       note(warning, text, "Lower hall.builder_memory_gb and hall.storage_memory_gb.");
     }

@@ -246,13 +246,15 @@ Instant Attempt::next_timeout() const {
 std::array<Attempt::Limit, 5> Attempt::limits() const {
   const Duration buffer = context_.config.detector.buffer;
   const Duration patience = context_.config.recovery.patience + early_;
+  // A slow train is old without having waited for anybody.
+  const Duration entering = std::max(context_.meter.train_time().value_or(0ns) - buffer / 3, 0ns);
   return {{
       {buffer / kWaitForTheGone, context_.frontends.gone(), Reason::frontend_silent},
       // A silent front-end may only be paused, and then has the fragment for as long as its buffer
       // lasts. If it is cut off from this builder alone, it offers to another, who outbids this
       // one.
-      {std::min(buffer + context_.times.takeover, patience), silent_for(context_.times.lease),
-       Reason::frontend_silent},
+      {std::min(buffer + entering + context_.times.takeover, patience),
+       silent_for(context_.times.lease), Reason::frontend_silent},
       {buffer + kLongestLater, asking_ & delayed_, Reason::not_read_out},
       // One that cannot hear this builder goes on offering other trains.
       {std::min(buffer + kLongestLater, patience), asking_ - delayed_, Reason::frontend_silent},
