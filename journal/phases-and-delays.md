@@ -40,6 +40,7 @@ A slow phase fills those before it, so the last slow one counts. Then causes wit
 | If all storage nodes are waited for, their links are slow | In the simulator, builders whose own ports were full got storage blamed | Those waits leave out the builder's own link. If they are short, the builders are named |
 | The cause can be read afresh each half second | After a shortage of CPU had ended, its backlog was blamed on storage's links, in 5 of 5 seeds | For as long as its trains can be under way, only a cause with a sign replaces the last |
 | A builder's last measure will do for a new run | After a run on fast links, the first trains on slow ones were called late | Open trains' reports renew it |
+| A silent storage node keeps the cause that it had | One that pauses is silent whenever it is late, so it stayed "a slow link" for good | Its last report counts if that tells of pauses |
 
 The console had a guess of its own, from how full the buffers were. It said "the links" whatever the cause, and is gone.
 

@@ -162,6 +162,16 @@ TEST_P(Delays, APausingBuilderOrFrontEndIsNamed) {
   }
 }
 
+TEST_P(Delays, APausingStorageNodeIsNotCalledASlowLink) {
+  open_hall();
+  const Delay delay = named_for([&] {
+    return recurring(
+        *hall, [this] { return pause(*hall, storage_node(1)); }, 600ms, 300ms);
+  });
+  EXPECT_EQ(delay.node, storage_node(1));
+  EXPECT_EQ(delay.cause, DelayCause::pauses);
+}
+
 TEST_P(Delays, TrainsThatNoBuilderTakesAreLateToo) {
   open_hall();
   const auto& run = start(kTrains);

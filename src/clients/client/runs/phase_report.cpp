@@ -56,7 +56,7 @@ std::string delay_text(const Run& run, const Delay& delay) {
                                  : delay.is_late    ? "Trains were late"
                                                     : "Trains were held up";
   return fmt::format(
-      "{} in the {} phase, between {:.0f} and {:.0f} s into the run, and took up to {:.1f} s. "
+      "{} in the {} phase, between {:.0f} and {:.0f} s into the run, and took up to {:.2f} s. "
       "Cause: {}.",
       state, name_of(delay.phase), second(delay.from), second(delay.until),
       to_seconds(delay.longest), cause_text(delay));

@@ -191,11 +191,12 @@ bool DelayWatch::is_aftermath(const Delay& late) const {
          view_.hall_time() < last_late_->until;
 }
 
-// The storage nodes whose shares the table has given to others.
-std::vector<Delay> DelayWatch::made_up_limps() const {
-  std::vector<Delay> delays;
+// With the storage nodes whose shares the table has given to others.
+std::vector<Delay> DelayWatch::present() const {
+  std::vector<Delay> delays = delays_;
   if (keeper_.catalog().open_runs().empty()) return delays;
   for (const auto& [node, limp] : limping_nodes(keeper_.catalog(), view_.hall_time())) {
+    if (std::ranges::count(delays_, storage_node(node), &Delay::node) != 0) continue;
     delays.push_back({.phase = TrainPhase::storage,
                       .node = storage_node(node),
                       .cause = cause_of(limp),
@@ -207,8 +208,7 @@ std::vector<Delay> DelayWatch::made_up_limps() const {
 }
 
 void DelayWatch::note_in_runs() {
-  std::vector<Delay> delays = made_up_limps();
-  std::ranges::copy(delays_, std::back_inserter(delays));
+  const std::vector<Delay> delays = present();
   std::vector<Command> commands;
   for (const RunId run : keeper_.catalog().open_runs()) {
     const Run& entry = *keeper_.catalog().find(run);
@@ -223,12 +223,8 @@ void DelayWatch::note_in_runs() {
 
 void DelayWatch::describe(nlohmann::json& status, std::vector<std::string>& warnings) const {
   status["delays"] = nlohmann::json::array();
-  std::vector<Delay> delays = delays_;
-  for (const Delay& limp : made_up_limps()) {
-    if (std::ranges::count(delays, limp.node, &Delay::node) == 0) delays.push_back(limp);
-  }
   const auto limping = limping_nodes(keeper_.catalog(), view_.hall_time());
-  for (const Delay& delay : delays) {
+  for (const Delay& delay : present()) {
     const bool has_own_warning =
         delay.node.role == Role::storage && limping.contains(delay.node.index) && !delay.is_shared;
     if (!has_own_warning) warnings.push_back(present_text(delay));

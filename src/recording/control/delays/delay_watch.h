@@ -37,7 +37,7 @@ class DelayWatch {
   [[nodiscard]] std::vector<NodeId> pausing(const Observations& seen) const;
   [[nodiscard]] bool falls_behind() const;
   [[nodiscard]] bool is_aftermath(const Delay& late) const;
-  [[nodiscard]] std::vector<Delay> made_up_limps() const;
+  [[nodiscard]] std::vector<Delay> present() const;
   void note_in_runs();
 
   Host& host_;

@@ -301,7 +301,9 @@ void StorageHealth::strike(unsigned node, bool was_measured) {
   // A node that is absent half of the time is of no use, however fast it is in between.
   standing.bytes_per_s = was_measured && relative_speed(node) > 0 ? pace.bytes_per_s : 0;
   // A silent node's last report is from before its trouble, so it keeps the cause that it had.
-  if (standing.strikes == 1 || relative_speed(node) > 0) standing.limp = measured_cause(node);
+  // But one that pauses is silent whenever it is late, and has told of its pauses in between.
+  if (standing.strikes == 1 || relative_speed(node) > 0 || pace.bottleneck == Limp::pauses)
+    standing.limp = measured_cause(node);
   if (!was_measured) standing.limp = standing.away_for.value_or(standing.limp);
   enter(standing, Phase::relieved);
 }
