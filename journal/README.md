@@ -26,6 +26,12 @@ One file for each design decision: the problem, the options with their numbers, 
 | [A reason must fit what happened](true-reasons.md) | Standing |
 | [Work that does not grow with the backlog](work-and-backlog.md) | Standing |
 | [Overload at high train rates](overload-of-fast-trains.md) | Standing |
+| [A builder finishes its trains before it takes more](finishing-first.md) | Standing |
+| [The buffer is sized in bytes](buffer-in-bytes.md) | Standing |
+| [Copies are paid from the bandwidth that is left](paying-for-copies.md) | Standing |
+| [Frames between nodes of one machine](shared-memory.md) | Standing |
+| [Keeping where the time goes, and naming what holds trains up](phases-and-delays.md) | Standing |
+| [Blocks of trains](blocks.md) | A design |
 
 ## Detectors, train IDs and time
 
@@ -42,6 +48,8 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Which trigger a frame is of, and when that was](triggers.md) | Replaced in part by [proof of step](proof-of-step.md) |
 | [Proving that a train's modules are in step](proof-of-step.md) | Standing |
 | [Train IDs that nothing confirms](unconfirmed-ids.md) | Standing |
+| [An intake that keeps up at kilohertz](socket-buffer.md) | Standing |
+| [Trains that no header ties to a trigger](unverified-trains.md) | Standing |
 
 ## The catalog
 
@@ -82,13 +90,16 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Repair beside a run](repair-speed.md) | Standing |
 | [Each disk has one owner](owned-disks.md) | Standing |
 | [Salvage: a fetch with no hall](salvage.md) | Standing |
+| [Trains that lack only parity, or copies of their constants, wait](waiting-below-the-floor.md) | Standing |
+| [Modules that take turns on storage](modules-by-turns.md) | Standing |
+| [Files and folders of a long run](long-run-folders.md) | Standing |
 
 ## Processing
 
 | Entry | State |
 |---|---|
 | [The encoder](encoder.md) | Standing |
-| [Packing at the source](packing.md) | Standing |
+| [Packing at the source](packing.md) | Replaced by [encoding-once](encoding-once.md) |
 | [Calibration, hits and retuning](calibration.md) | Standing |
 | [Keeping frames by their Bragg spots](spots.md) | Standing |
 | [Common mode](common-mode.md) | Standing |
@@ -101,6 +112,10 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Users' stages](stages.md) | Standing |
 | [Results that depended on the run, or stood for nothing](results-that-are-unknown.md) | Standing |
 | [Pedestals and exposure times](exposure-times.md) | Standing |
+| [Encoding once: the fragment is the piece](encoding-once.md) | Standing |
+| [Correcting several frames together](frames-together.md) | Standing |
+| [A method and a code for each segment of a frame](codes-by-segment.md) | Standing |
+| [A cheap pass that clears most of a frame](spot-screen.md) | Standing |
 
 ## Clients
 
@@ -115,6 +130,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Credentials](security.md) | Standing |
 | [Finding a node's process](finding-nodes.md) | Standing |
 | [What streams and master files cannot promise](limits-of-readers.md) | Standing |
+| [Files that suit their readers' habits](what-readers-expect.md) | Standing |
 
 ## Devices
 
@@ -149,6 +165,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [One benchmark for many hosts](bench-hosts.md) | A record |
 | [What the fixes after 0.3.1 cost the main job](cost-of-the-fixes.md) | A record |
 | [Where the main job's time goes](where-the-time-goes.md) | A record |
+| [The main job at full size: release 0.6.0](full-size-0.6.0.md) | A record |
 
 ## Checks and the build
 
