@@ -140,3 +140,15 @@ def test_trains_that_no_header_ties_to_a_trigger_are_unverified(rig, keys, has_s
     if unverified:
         ledger = RunDirectory(folder)["HLS_DAQ/LEDGER/0:output", "ledger.unverified"].series()
         assert all(ledger[row["train_id"]] for row in rows)
+
+
+def test_a_run_that_began_with_timestamps_calls_no_train_complete_without_them(rig):
+    detector = TaggedDetector(rig, 2, keys=TRUSTED)
+    run = detector.start_run()
+    detector.await_saved(run)
+    detector.has_stamps, changed = False, len(detector.sent_at)
+    stored = stored_after(detector, run, changed + 25)
+
+    assert not run["unverified"]
+    assert max(tags[0][0] for tags in stored.values()) <= changed + 2
+    assert "no longer gives timestamps" in detector.ledger(run)[-1]["reason"]
