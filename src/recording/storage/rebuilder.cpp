@@ -10,6 +10,8 @@ namespace trainline {
 namespace {
 
 constexpr std::size_t kMostJobs = 4096;
+constexpr unsigned kTrainsAtOnce = 16;  // Or one for each helper, if that is more.
+constexpr unsigned kIdleHelpers = 8;    // So many are left out beside the beam.
 constexpr Duration kFastPeriod = 10ms;
 constexpr Duration kWorkUnderWay = 4s;
 constexpr Duration kKeepReadyFor = 10s;
@@ -49,7 +51,7 @@ void Rebuilder::obtain(const std::shared_ptr<Survey>& survey, const Verdict& ver
   }
   const Done counted = [this, done](std::optional<RangeReader::Pieces> got) {
     if (got) obtained_at_.push_back(host_.now());
-    if (obtained_at_.size() / 2 >= kMostTrainsAtOnce) obtained_at_.pop_front();
+    if (obtained_at_.size() / 2 >= kTrainsAtOnce) obtained_at_.pop_front();
     done(std::move(got));
   };
   reader_.copy_parts(survey, verdict, wanted, [=, this](std::optional<RangeReader::Pieces> got) {
@@ -83,12 +85,23 @@ void Rebuilder::send_bundles() {
   }
 }
 
+unsigned Rebuilder::helpers_for(RangeKey range) const {
+  const Placement* placement = catalog_.placement(range);
+  return placement == nullptr ? 0 : placement->nodes.size();
+}
+
+unsigned Rebuilder::most_trains(RangeKey range) const {
+  return std::max(kTrainsAtOnce, helpers_for(range));
+}
+
 // Two passes may be at work.
 unsigned Rebuilder::trains_beside_beam(RangeKey range) const {
   if (const auto bundle = bundles_.find(range); bundle != bundles_.end())
     return bundle->second.size;
   const auto recent = std::ranges::lower_bound(obtained_at_, host_.now() - kWorkUnderWay);
-  return std::min<unsigned>(kMostTrainsAtOnce, 1 + (obtained_at_.end() - recent) / 2);
+  const unsigned helpers = helpers_for(range);
+  return std::max(std::min<unsigned>(kTrainsAtOnce, 1 + (obtained_at_.end() - recent) / 2),
+                  helpers - std::min(helpers, kIdleHelpers));
 }
 
 void Rebuilder::delegate(const std::shared_ptr<Survey>& survey, const Verdict& verdict,

@@ -22,8 +22,6 @@ class Rebuilder {
   using Done = std::function<void(std::optional<RangeReader::Pieces>)>;
   using IsNeeded = std::function<bool()>;
 
-  static constexpr unsigned kMostTrainsAtOnce = 16;
-
   // It holds `memory_limit` bytes at most, or else one train.
   Rebuilder(Host& host, const Catalog& catalog, RangeReader& reader, std::uint64_t memory_limit)
       : host_(host), catalog_(catalog), reader_(reader), memory_limit_(memory_limit) {}
@@ -35,9 +33,11 @@ class Rebuilder {
       const std::vector<Part>& wanted, const Done& done,
       const IsNeeded& is_needed = [] { return true; });
 
-  // How many trains a pass should have under way beside the beam. Each waits for gaps at several
-  // ports, so one at a time leaves those idle. But a run's first seal may queue behind them, so
-  // they are no more than have lately been obtained in a few seconds.
+  // How many trains a pass should have under way while no beam is on.
+  [[nodiscard]] unsigned most_trains(RangeKey range) const;
+  // And beside the beam. Each waits for gaps at several ports, so one at a time leaves those idle.
+  // But a run's first seal may queue behind them. So they are no more than have lately been
+  // obtained in a few seconds, unless there are so many nodes that each has a helper to itself.
   [[nodiscard]] unsigned trains_beside_beam(RangeKey range) const;
 
   // A piece that was rebuilt for another node. Only one node needs it, so it is then forgotten.
@@ -81,6 +81,7 @@ class Rebuilder {
 
   // How many of the range's trains travel together. 0 if each goes alone.
   [[nodiscard]] unsigned bundle_size(RangeKey range, const Verdict& verdict) const;
+  [[nodiscard]] unsigned helpers_for(RangeKey range) const;
   void send_bundles();
   void delegate(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
                 const std::vector<Part>& wanted, const Done& done, const IsNeeded& is_needed);

@@ -364,7 +364,7 @@ unsigned Reconciler::trains_at_once(RangeKey range) const {
   if (!is_urgent && std::ranges::any_of(passes_ | std::views::values, goes_first)) return 0;
   // Other nodes may still be at work on such a range, and need the same links.
   const bool yields = !is_urgent && !closing_.empty();
-  if (!spare_.beam_is_on() && !yields) return Rebuilder::kMostTrainsAtOnce;
+  if (!spare_.beam_is_on() && !yields) return context_.rebuilder.most_trains(range);
   if ((yields && spare_.beam_is_on()) || context_.store.backlog() > kYieldAtBacklog) return 0;
   return std::max(is_urgent ? 2U : 1U, context_.rebuilder.trains_beside_beam(range));
 }

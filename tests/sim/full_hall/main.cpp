@@ -5,18 +5,24 @@
 
 #include <algorithm>
 #include <map>
+#include <string_view>
 
 #include "sim/full_hall/trial.h"
 
 namespace trainline::sim {
 namespace {
 
+void print(std::string_view name, const std::vector<double>& times) {
+  if (times.empty()) return;
+  fmt::print(" | {} in W: p50 {:.2f} p99 {:.2f} slowest {:.2f}", name, times[times.size() / 2],
+             times[times.size() * 99 / 100], times.back());
+}
+
 void print(const Figures& it, bool every_share) {
   fmt::print("W {:.2f} s, {:.1f} Hz | lost {} partial {}", it.w_s, it.rate_hz, it.lost, it.partial);
-  if (const std::vector<double>& saved = it.saved_w; !saved.empty()) {
-    fmt::print(" | saved in W: p50 {:.2f} p99 {:.2f} slowest {:.2f} | attempts {:.2f}",
-               saved[saved.size() / 2], saved[saved.size() * 99 / 100], saved.back(), it.attempts);
-  }
+  print("saved", it.saved_w);
+  print("storing", it.storing_w);
+  fmt::print(" | attempts {:.2f}", it.attempts);
   if (!it.failure.empty()) return fmt::print(" | FAILED: {}\n", it.failure);
   fmt::print(" | sent: front-ends {:.2f} builders {:.2f} storage {:.2f}", it.from_frontends,
              it.from_builders, it.from_storage);

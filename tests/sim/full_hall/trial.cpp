@@ -134,6 +134,7 @@ class Player {
       sent_[Role::frontend] += pull->size;
       attempts_.insert({pull->key.train, from.index});
       pulling_[from.index] = pull->key.train;
+      pulled_at_[pull->key.train] = world_.wall();
     } else if (const auto* piece = std::get_if<PiecePull>(&message);
                piece != nullptr && piece->key.part.kind != Part::Kind::ledger) {
       sent_[to.role] += piece->size;
@@ -195,8 +196,11 @@ class Player {
       if (key.run != run.id || !train.verdict.saved()) continue;
       figures.saved_w.push_back(to_seconds(train.committed - beat().trigger_of(key.train)) /
                                 figures.w_s);
+      figures.storing_w.push_back(to_seconds(train.committed - pulled_at_.at(key.train)) /
+                                  figures.w_s);
     }
     std::ranges::sort(figures.saved_w);
+    std::ranges::sort(figures.storing_w);
     figures.attempts = static_cast<double>(attempts_.size()) / trial_.trains;
   }
 
@@ -231,6 +235,7 @@ class Player {
   bool is_recording_ = false;
   std::map<Role, double> sent_;
   std::set<std::pair<TrainId, unsigned>> attempts_;
+  std::map<TrainId, WallTime> pulled_at_;
   std::map<unsigned, TrainId> pulling_;  // By builder: the train that it pulled last.
   std::map<unsigned, double> taken_;     // By storage node.
   std::map<unsigned, double> capacity_;  // Likewise: its speed, summed over the steps of the run.

@@ -43,8 +43,9 @@ struct Figures {
   double rate_hz = 0;
   std::uint64_t lost = 0;
   std::uint64_t partial = 0;
-  std::vector<double> saved_w;  // From trigger to verdict, for each saved train. Rising.
-  double attempts = 0;          // For a train.
+  std::vector<double> saved_w;    // From trigger to verdict, for each saved train. Rising.
+  std::vector<double> storing_w;  // Likewise, from the last grant of a fragment.
+  double attempts = 0;            // For a train.
   // For each byte saved, what front-ends, builders and storage nodes have sent.
   double from_frontends = 0;
   double from_builders = 0;
