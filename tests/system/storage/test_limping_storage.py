@@ -1,12 +1,17 @@
 """A storage node that turns slow costs no train and holds up no run, and `status` names it."""
 
 import time
+from contextlib import ExitStack
+from dataclasses import replace
 
 import expect
 import extra_data
 import pytest
 
-from trainline_check.rig.limps import Limps, share_bytes_per_s
+from storage.test_declared_survival import declared
+from trainline_check.judge.run import judge_run
+from trainline_check.rig import faults
+from trainline_check.rig.limps import Limps, piece_bytes_per_s, share_bytes_per_s
 from trainline_check.rig.preloads import SlowDisks
 from trainline_check.rig.status_watch import slow_causes, watching
 from trainline_check.rig.waiting import wait_for
@@ -81,6 +86,32 @@ def test_a_node_that_has_recovered_takes_its_share_again(limps):
     expect.repaired(hall, run)  # Its files are on their way back to it.
 
 
+def test_a_lost_nodes_module_goes_by_turns_and_every_reader_finds_it(rig):
+    spec = rig.spec(rows=128, modules=7, storage=7, trains_per_file=48, buffer_s=8)
+    spec = replace(spec, hall_keys={**spec.hall_keys, **declared("survive", 1, "node")})
+    left = [node for node in spec.nodes("storage") if node != SLOW]
+    hall = rig.start(spec, apart=left)
+    sample = hall.record("--trains", 5)
+    sample.wait()
+    faults.kill(hall, SLOW)
+    with ExitStack() as caps:
+        # Each link has time for a sixth of the train's nine pieces, but not for two modules.
+        for node in left:
+            caps.enter_context(rig.network.capped(node, 1.75 * piece_bytes_per_s(spec, sample)))
+        run = hall.record("--trains", 3 * spec.trains_per_file)
+        run.wait()
+    expect.complete(run)
+    assert len(hall.stored_files(run.run)) > 3 * spec.shape.modules + 3
+    opens_where_it_lies(hall, run)
+
+    exported, salvaged = hall.folder / "exported", hall.folder / "salvaged"
+    hall.cli("export", run.run, exported).ok()
+    hall.cli("salvage", *(hall.folders[node] for node in left), "--to", salvaged).ok()
+    for folder in (exported, salvaged / f"r{run.run:04}"):
+        judgement = judge_run(run.history, hall.truth, folder)
+        assert judgement.pixels_checked and not judgement.violations, str(judgement)
+
+
 def opens_where_it_lies(hall, run):
     """Plain h5py and EXtra-data find every train in the storage folders, once and in order."""
     expect.repaired(hall, run)
@@ -92,4 +123,5 @@ def opens_where_it_lies(hall, run):
     for source in data.detector_sources:
         frames = data[source, "image.data"].data_counts()
         assert list(frames.index) == trains
+        assert list(dict.fromkeys(data[source, "image.data"].train_id_coordinates())) == trains
         assert set(frames) == {hall.spec.shape.frames}

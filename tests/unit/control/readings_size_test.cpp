@@ -87,9 +87,9 @@ TEST(MakeRoom, ShortensRangesForManyArraysOfVaryingLength) {
     return settings.trains_per_file;
   };
   EXPECT_EQ(trains_for(256, false, 1), 16384);
-  EXPECT_EQ(trains_for(2, true, 1), 16384);
-  EXPECT_EQ(trains_for(16, true, 1), 2048);
-  EXPECT_EQ(trains_for(256, true, 10), 1280);
+  EXPECT_EQ(trains_for(1, true, 2), 16384);
+  EXPECT_EQ(trains_for(16, true, 1), 512);
+  EXPECT_EQ(trains_for(256, true, 10), 320);
 }
 
 }  // namespace

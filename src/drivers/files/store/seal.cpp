@@ -1,5 +1,7 @@
 #include "files/store/seal.h"
 
+#include <malloc.h>
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -14,6 +16,8 @@
 
 namespace trainline {
 namespace {
+
+constexpr std::size_t kMetadataWorthATrim = 1 << 20;
 
 constexpr std::array<char, 8> kMagic{'T', 'L', 'S', 'E', 'A', 'L', 'E', 'D'};
 constexpr std::uint64_t kFooterBytes = 28;
@@ -153,6 +157,8 @@ Seal write_seal(DiskFile& file, FileKey key, const Log& log,
     for (const PieceKey& piece : contents->unlisted) listed.drop(piece);
     hdf5 = describe_as_exdf(key, listed, seal.log_end, *contents, marks);
     seal.processing = contents->settings.processing;
+    // Arrays of varying length leave ten times their metadata in this thread's heap.
+    if (is_track(key.range.run) && hdf5.metadata.size() > kMetadataWorthATrim) ::malloc_trim(0);
   }
 
   const Bytes first_page = zeroed_pages(kPage);

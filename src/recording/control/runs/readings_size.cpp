@@ -12,8 +12,9 @@ namespace {
 // Every node holds the values of the ranges that are not sealed yet.
 constexpr std::size_t kMostUnsealedBytes = 2 * kMostLargeBytesInRange;
 
-// An array of varying length is an HDF5 dataset for each train. Sealing needs 2.5 kB for each.
-constexpr std::uint64_t kMostListsInFile = 32768;
+// An array of varying length is an HDF5 dataset for each train. Sealing needs 6 kB for each,
+// and several files may be sealed at once.
+constexpr std::uint64_t kMostListsInFile = 8192;
 
 bool is_large(const Series::Step& step) {
   return devices::payload_bytes(step.reading.value) > kShortValueBytes;

@@ -247,7 +247,7 @@ std::optional<Turns> Turns::among(const RunSettings& rule, const Allowances& nod
 std::optional<Turns> Turns::instead_of(const StorageTable& whole, const RunSettings& rule,
                                        const Allowances& rooms, const StorageSpeeds& speeds) {
   const double strain = speeds.greatest_strain(whole);
-  if (strain <= 1 || stints_in_range(rule) < 2) return std::nullopt;
+  if (strain <= kBearableStrain || stints_in_range(rule) < 2) return std::nullopt;
   const auto among_all_but = [&](const auto& rests) -> std::optional<Turns> {
     Allowances nodes = rooms;
     std::erase_if(nodes, [&](const auto& it) { return it.second.most <= 0 || rests(it.first); });
