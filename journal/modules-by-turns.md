@@ -45,9 +45,9 @@ The verdicts, placements and files are of the old format, and no reader changed.
 | Two nodes at a third of their speed, with turns | 1.26, 1.88, 2.04 | 1.01 | 1.10 | 2.1 |
 | Links spread over a factor of two, before | 1.93, 2.62, 2.66 | 1.35 | 1.40 | 0.01 |
 | With turns, in their first form | 1.36, **3.13**, 3.23 | 1.06 | 1.26 | 0.97 |
-UNEVEN
+| With turns from a strain of 0.9 | 1.34, 1.75, 2.00 | 1.00 | 1.26 | 0.01 |
 
-BRIGHT
+Bright frames on 10 Gbit/s, through the four losses and with turns from 0.9, gave 1.26, 1.76 and 2.48 W, and were sealed after 1.74 W. No run lost a train.
 
 The losses come at train 64. What the two nodes held of that range must be rebuilt before it can be sealed, and each train's rebuild reads the whole train.
 A pass kept only as many trains under way as it had obtained in the last 4 s, which on such links was two, while 52 helpers idled. It now keeps one for each node beyond the eighth.
@@ -60,7 +60,8 @@ A loss late in the last range still takes many W to seal, since that much has to
 | The nodes' own speeds can be used as they are | In a run's first W they read a fifth of the truth, and a healthy hall began to move modules | A node is taken to manage its usual share until a queue shows otherwise |
 | Turns can deal with a slow node by themselves | They unloaded a slow disk before it had been relieved, so `status` never named it | One or two slow nodes are left to be relieved |
 | Four files for a module are enough | With half of the nodes twice as fast, the moves ran out in mid-range: a backlog of 24 trains | A long backlog may use all six: 13 trains |
-| Turns are needed only above a strain of 1 | A queue from the first seconds never drained | From 0.9. In a hall of 24 on uneven links, p99 went from 2.18 to 2.04 W |
+| Turns are needed only above a strain of 1 | On uneven links, a queue from the first seconds never drained | From 0.9. In a hall of 24, p99 went from 2.18 to 2.04 W |
+| Then 0.9 is right everywhere | A healthy hall of 8 nodes moved modules, and a node that had recovered did not get its share back: 13 scripted cases failed | From 0.9 only where more than two nodes are slow |
 
 ## What stands in the way on uneven links
 

@@ -151,7 +151,10 @@ std::optional<Turns> TablePlanner::turns_instead_of(const StorageTable& whole, c
   if (short_of_it.size() <= kLeftToRelief) {
     for (const unsigned node : short_of_it) speeds.own.at(node) = share;
   }
-  return Turns::instead_of(whole, rule, rooms_after(run, run.tables.back(), false), speeds);
+  const bool are_many_slow =
+      short_of_it.size() + (speeds.slow & view_.working_storage()).size() > kLeftToRelief;
+  return Turns::instead_of(whole, rule, rooms_after(run, run.tables.back(), false), speeds,
+                           are_many_slow);
 }
 
 std::vector<StorageTable> TablePlanner::next_stints(const Run& run, const Turns& turns,

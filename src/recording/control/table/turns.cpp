@@ -245,9 +245,12 @@ std::optional<Turns> Turns::among(const RunSettings& rule, const Allowances& nod
 }
 
 std::optional<Turns> Turns::instead_of(const StorageTable& whole, const RunSettings& rule,
-                                       const Allowances& rooms, const StorageSpeeds& speeds) {
+                                       const Allowances& rooms, const StorageSpeeds& speeds,
+                                       bool are_many_slow) {
   const double strain = speeds.greatest_strain(whole);
-  if (strain <= kBearableStrain || stints_in_range(rule) < 2) return std::nullopt;
+  // Among many slow nodes, some are sure to be slower than they seem.
+  const double bearable = are_many_slow ? kBearableStrain : 1;
+  if (strain <= bearable || stints_in_range(rule) < 2) return std::nullopt;
   const auto among_all_but = [&](const auto& rests) -> std::optional<Turns> {
     Allowances nodes = rooms;
     std::erase_if(nodes, [&](const auto& it) { return it.second.most <= 0 || rests(it.first); });

@@ -18,7 +18,8 @@ class Turns {
  public:
   // Nothing if `whole` strains no node, or if turns would hardly ease that.
   static std::optional<Turns> instead_of(const StorageTable& whole, const RunSettings& rule,
-                                         const Allowances& rooms, const StorageSpeeds& speeds);
+                                         const Allowances& rooms, const StorageSpeeds& speeds,
+                                         bool are_many_slow = false);
 
   // The nodes that take turns.
   [[nodiscard]] StorageSet takers() const { return takers_in(nodes_); }
