@@ -7,6 +7,9 @@ namespace trainline::sim {
 namespace {
 
 bool uses_disk(Host::Pool pool) { return pool == Host::Pool::write || pool == Host::Pool::read; }
+bool runs_in_order(Host::Pool pool) {
+  return pool == Host::Pool::source || pool == Host::Pool::compute;
+}
 
 }  // namespace
 
@@ -23,10 +26,13 @@ void Process::tick_within(Duration wait) {
   awake_.set_alarm(tick_at_);
   after(wait + world_.random.between(10us, 200us), [this, plan = ++ticks_planned_] {
     if (plan != ticks_planned_) return;
+    if (const Duration late = real_time() - tick_at_; late > 10ms) cpu_use_.paused += late;
     tick_at_ = Instant::max();
     tick_within(node_->on_tick());
   });
 }
+
+Host::CpuUse Process::take_cpu_use() { return std::exchange(cpu_use_, {}); }
 
 void Process::resume() {
   paused_ = false;
@@ -58,7 +64,7 @@ void Process::interleave() {
 void Process::offload(Pool pool, Action work, Done done) {
   Jobs& jobs = jobs_[raw(pool)];
   jobs.push_back({std::move(work), std::move(done), nullptr});
-  if (uses_disk(pool) || jobs.size() == 1) begin(pool, std::prev(jobs.end()));
+  if (!runs_in_order(pool) || jobs.size() == 1) begin(pool, std::prev(jobs.end()));
 }
 
 void Process::begin(Pool pool, Jobs::iterator job) {
@@ -70,8 +76,11 @@ void Process::begin(Pool pool, Jobs::iterator job) {
     if (machine_.disk_delay > 0s) {
       machine_.delayed_until = std::max(machine_.delayed_until, world_.now() + time);
     }
-  } else if (pool == Pool::compute) {
-    time = time / 4 * machine_.slowness() + machine_.compute_delay;
+  } else if (pool == Pool::compute || pool == Pool::encode) {
+    const Duration running = time / 4 * machine_.slowness();
+    cpu_use_.running += running;
+    cpu_use_.queued += machine_.compute_delay;
+    time = running + machine_.compute_delay;
   } else if (const Duration delay = machine_.readout_delay; delay > 0s) {
     time = random.between(delay * 9 / 10, delay * 11 / 10);
   } else {
@@ -102,7 +111,7 @@ void Process::finish(Pool pool, Jobs::iterator job) {
   Jobs& jobs = jobs_[raw(pool)];
   const Job finished = std::move(*job);
   jobs.erase(job);
-  if (!uses_disk(pool) && !jobs.empty()) begin(pool, jobs.begin());
+  if (runs_in_order(pool) && !jobs.empty()) begin(pool, jobs.begin());
   if (finished.done) finished.done(finished.error);
 }
 

@@ -9,9 +9,11 @@
 
 #include "catalog/end_cause.h"
 #include "catalog/exports.h"
+#include "catalog/unverified.h"
 #include "cli/constants_text.h"
 #include "cli/terminal.h"
 #include "client/runs/damage_report.h"
+#include "client/runs/phase_report.h"
 #include "client/runs/run_facts.h"
 #include "client/runs/tuning_json.h"
 #include "client/runs/whole_run.h"
@@ -41,7 +43,7 @@ std::string processing_text(const RunSettings& settings) {
   if (settings.imported) return "imported constants";
   if (settings.dark) text += ", dark run";
   if (settings.needs_constants()) {
-    text += fmt::format(", from dark run {}", raw(settings.dark_run));
+    text += fmt::format(", with the constants of run {}", raw(settings.dark_run));
   }
   if (settings.keep == Keep::hits) text += ", hits only";
   if (settings.keep == Keep::spots) text += ", frames with spots";
@@ -67,8 +69,10 @@ std::vector<std::string> missing_lines(const Run& run) {
   }
   std::vector<std::string> lines;
   for (const auto& [count, modules] : by_count) {
-    lines.push_back(
-        fmt::format("{} in {}", modules_text(modules), count_text(count, "partial train")));
+    // The catalog does not know whether they were missing in the same trains.
+    const bool may_differ = modules.size() > 1 && count != run.tally.partial;
+    lines.push_back(fmt::format("{}{} in {}", modules_text(modules), may_differ ? ", each" : "",
+                                count_text(count, "partial train")));
   }
   return lines;
 }
@@ -149,6 +153,11 @@ std::vector<std::string> warnings(const RunSummary& summary) {
   std::vector<std::string> lines;
   if (std::string damage = damage_warning(run); !damage.empty()) lines.push_back(std::move(damage));
   if (const auto why = text_of(run.end_cause).sentence; !why.empty()) lines.emplace_back(why);
+  if (has_unverified_trains(run.settings)) {
+    lines.emplace_back(
+        "Its trains are unverified: with neither train IDs nor timestamps, a module that missed a "
+        "trigger may have gone unseen.");
+  }
   if (run.settings.dark && run.finished() && !run.has_constants()) {
     if (run.settings.imported) {
       lines.emplace_back("The import has not finished, so it gives no constants.");
@@ -165,6 +174,7 @@ std::vector<std::string> warnings(const RunSummary& summary) {
                     "values there are unknown.",
                     device, trains));
   }
+  std::ranges::copy(delay_warnings(run), std::back_inserter(lines));
   std::ranges::copy(unknown_values(run), std::back_inserter(lines));
   if (run.filtered_by_older_tuning != 0) {
     lines.push_back(
@@ -282,6 +292,8 @@ Json summary_json(const RunSummary& summary) {
     for (const auto& [reason, count] : track.by_reason)
       source["reasons"][reason_text(reason)] = count;
   }
+  object["phases"] = phases_json(run);
+  object["delays"] = delays_json(run);
   object["warnings"] = warnings(summary);
   return object;
 }
@@ -313,6 +325,7 @@ std::string summary_text(const RunSummary& summary) {
                            bytes_text(raw_bytes(run)), raw_bytes(run) / stored,
                            run.settings.redundancy ? "plus parity" : "with no redundancy")});
   }
+  add_field(text, "Phases", phase_table(run));
   add_field(text, "Sources", source_lines(summary));
   add_field(text, "Archived", export_lines(run, summary.tracks));
   if (summary.constants) add_field(text, "Constants", {constants_text(*summary.constants)});

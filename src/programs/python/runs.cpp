@@ -4,8 +4,10 @@
 #include <pybind11/stl/filesystem.h>
 
 #include "catalog/trigger_time.h"
+#include "catalog/unverified.h"
 #include "client/client.h"
 #include "client/nodes/status.h"
+#include "client/runs/phase_report.h"
 #include "client/runs/run_facts.h"
 #include "client/runs/source_ledger.h"
 #include "client/runs/whole_run.h"
@@ -124,7 +126,9 @@ py::tuple fields(const RunSummary& summary) {
       processing_name(run.settings.processing), run.settings.dark,
       state_name(state_of(run, summary.tracks, std::chrono::system_clock::now())),
       run.tally.complete, run.tally.partial, run.tally.lost, run.step(), or_none(labels.sample),
-      or_none(labels.proposal), or_none(labels.comment), listed(&Pulse::id), listed(&Pulse::cell));
+      or_none(labels.proposal), or_none(labels.comment), listed(&Pulse::id), listed(&Pulse::cell),
+      to_seconds(run.settings.beat.trigger_of(run.first)), run.harvest.hits, run.stored_bytes,
+      has_unverified_trains(run.settings));
 }
 
 }  // namespace
@@ -132,7 +136,11 @@ py::tuple fields(const RunSummary& summary) {
 void bind_runs(py::module_& module) {
   const py::call_guard<WithoutGil> unlocked;
   using Id = std::uint32_t;
-  py::class_<RunSummary>(module, "Run").def("fields", fields);
+  py::class_<RunSummary>(module, "Run")
+      .def("fields", fields)
+      .def("phases", [](const RunSummary& summary) {
+        return std::pair(phases_json(summary.run).dump(), delay_warnings(summary.run));
+      });
   using Text = std::optional<std::string>;
   py::class_<SomeLabels>(module, "Labels")
       .def(py::init<Text, std::optional<std::uint32_t>, Text>())

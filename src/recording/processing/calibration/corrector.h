@@ -65,6 +65,11 @@ class Corrector {
   void render(std::span<const std::byte> frame, unsigned position, std::span<float> out,
               std::optional<unsigned> cell = {}, GainMode mode = {}) const;
 
+  // Leaves of the pixels those to which `correct` would not give kMaskedPixel.
+  void remove_masked(std::vector<std::size_t>& pixels, std::span<const std::byte> frame,
+                     unsigned position, std::optional<unsigned> cell = {},
+                     GainMode mode = {}) const;
+
   // What a frame gives that the constants do not fit.
   [[nodiscard]] FrameSums unmeasured() const;
   [[nodiscard]] bool fits(unsigned cell, GainMode mode) const;
@@ -86,6 +91,10 @@ class Corrector {
   [[nodiscard]] const Plan& plan() const { return plan_; }
 
  private:
+  [[nodiscard]] FrameSums correct_with_bad_cells(std::span<const std::byte> frame,
+                                                 unsigned position,
+                                                 std::span<std::int16_t> corrected,
+                                                 std::span<std::uint16_t> photons) const;
   [[nodiscard]] FrameSums correct_one_stage(std::span<const std::byte> frame, unsigned position,
                                             std::span<std::int16_t> corrected,
                                             std::span<std::uint16_t> photons) const;
@@ -93,7 +102,7 @@ class Corrector {
   Plan plan_;
   std::vector<std::uint32_t> bad_pixels_;  // Of constants without stage maps.
   SimdPath path_;
-  OldThresholds old_thresholds_;
+  CellPlanes<std::vector<std::uint8_t>> unsound_cells_;  // Whose old thresholds give no counts.
 };
 
 }  // namespace trainline
