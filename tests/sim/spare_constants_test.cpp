@@ -126,6 +126,14 @@ TEST_P(SpareConstants, ThatStayAwayKeepTrainsWaitingUntilThoseAreGivenUp) {
   EXPECT_FALSE(asks_to_give_up(hall));
   hall.wait(3 * hall.config.recovery.patience);
   EXPECT_LE(run.tally.total(), 11U);
+  for (const unsigned node : hall.storage_up().members()) {
+    EXPECT_THAT(
+        warnings(Role::control),
+        testing::Not(testing::ContainsRegex(fmt::format("waits for[^\n]*storage-{}", node))));
+  }
+  const trainline::Run& next = start({.trains = 20, .processing = Processing::raw});
+  until([&] { return next.finished(); });
+  EXPECT_EQ(next.tally.complete, 20U);
   ASSERT_TRUE(asks_to_give_up(hall));
   give_up(hall);
   until([&] { return run.all_decided(); });

@@ -12,6 +12,7 @@
 #include "control/runs/beam.h"
 #include "control/runs/clock_step.h"
 #include "control/runs/constants_admission.h"
+#include "control/runs/constants_reach.h"
 #include "control/runs/pulse_admission.h"
 #include "control/runs/stated_keys.h"
 #include "control/runs/stored_constants.h"
@@ -96,7 +97,11 @@ std::optional<Objection> overload_of(const Catalog& catalog, const HallView& vie
     return Objection{for_now, "the hall is overloaded, and is still shedding trains"};
   }
   // The builders' memory hides an overload from the front-ends for a long time.
-  if (most_report(Role::builder, &Report::stalled) && !catalog.open_runs().empty()) {
+  // Of trains that wait for their constants, they hold only the verdicts.
+  ConstantsReach constants(catalog, view);
+  const auto may_fill_them = [&](RunId id) { return !constants.shortfall(*catalog.find(id)); };
+  if (most_report(Role::builder, &Report::stalled) &&
+      std::ranges::any_of(catalog.open_runs(), may_fill_them)) {
     return Objection{passing, "the hall is overloaded: builders still hold the last run's trains"};
   }
   return std::nullopt;

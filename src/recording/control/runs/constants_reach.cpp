@@ -66,8 +66,13 @@ std::optional<ConstantsReach::Shortfall> ConstantsReach::shortfall(const Run& ru
       continue;
     }
     if (!found) found.emplace();
-    found->awaited =
-        found->awaited | ((former.empty() ? holders.present[module] : former) - copies);
+    // Nodes that were given constants which nobody could send them never had any.
+    const StorageSet earlier = holders.former[module];
+    StorageSet awaited = (earlier.empty() ? holders.present[module] : earlier) - copies;
+    if (const StorageSet unheard = placement.loss().unheard; earlier.empty() && !unheard.empty()) {
+      awaited = unheard;
+    }
+    found->awaited = found->awaited | awaited;
     found->is_unreadable |= copies.empty();
   }
   return found;
