@@ -40,6 +40,7 @@ A slow phase fills those before it, so the last slow one counts. Then causes wit
 | If all storage nodes are waited for, their links are slow | In the simulator, builders whose own ports were full got storage blamed | Those waits leave out the builder's own link. If they are short, the builders are named |
 | The cause can be read afresh each half second | After a shortage of CPU had ended, its backlog was blamed on storage's links, in 5 of 5 seeds | For as long as its trains can be under way, only a cause with a sign replaces the last |
 | A builder's last measure will do for a new run | After a run on fast links, the first trains on slow ones were called late | Open trains' reports renew it |
+| A delay belongs to the time and the run in which it is found | A builder's pause from 2 to 5 s was noted from 5 to 8 s, with no slow train, and pauses leaked into the next run | It is dated by its signs, takes its figures from the last minute, and enters only runs that it overlaps |
 | A silent storage node keeps the cause that it had | One that pauses is silent whenever it is late, so it stayed "a slow link" for good | Its last report counts if that tells of pauses |
 
 The console had a guess of its own, from how full the buffers were. It said "the links" whatever the cause, and is gone.
@@ -68,5 +69,5 @@ Those are from one run of `test_delays.py`. At first the console took the findin
 A node that gets no CPU cannot say so. At 0.2% of a core, builders ran once in about 7 s: they were named as silent after 3.0 s, and as short of CPU after 8.0.
 The test gives each node 0.7%.
 
-The simulated hall records for ten minutes with no warning. It does so too for 10 s with trains that need 1 s to enter a builder.
+A hall of real processes recorded for five minutes with no warning, although one train took 1.5 s. The simulated hall records for ten minutes with no warning. It does so too for 10 s with trains that need 1 s to enter a builder.
 

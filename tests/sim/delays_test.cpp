@@ -172,6 +172,40 @@ TEST_P(Delays, APausingStorageNodeIsNotCalledASlowLink) {
   EXPECT_EQ(delay.cause, DelayCause::pauses);
 }
 
+TEST_P(Delays, OnePauseIsNotedWhenItHappenedAndInNoLaterRun) {
+  open_hall();
+  for (const NodeId node : {builder_node(GetParam() % 4), frontend_node(1), storage_node(1)}) {
+    const auto& run = start(node.role == Role::builder ? 70 : 40);
+    until_trigger(run.first + 20);
+    const WallTime began = world.wall();
+    suffer(pause(*hall, node), 2200ms);
+    until([&] { return world.wall() > run.settings.beat.trigger_of(run.last.value()); });
+    const auto& next = start(40);
+    rest();
+    for (const Delay& delay : next.phases.delays) ADD_FAILURE() << present_text(delay);
+    if (node.role != Role::builder) continue;
+    ASSERT_EQ(run.phases.delays.size(), 1U);
+    const Delay& delay = run.phases.delays.front();
+    EXPECT_LT(abs(delay.from - began), 1500ms);
+    EXPECT_LT(delay.until - began, 4s);
+    EXPECT_EQ(delay.longest, figures_of(run.phases.records.at(raw(saved))).max);
+  }
+}
+
+TEST_P(Delays, ADeadBuilderIsNotBlamedForSilentStorage) {
+  open_hall();
+  const auto& run = start(kTrains);
+  until_trigger(run.first + 15);
+  const Fault fault = on_all(*hall, Role::storage, pause);
+  hall->wait(2s);
+  const Fault death = crash(*hall, builder_node(0));
+  hall->wait(3s);
+  EXPECT_THAT(warnings(Role::control), HasSubstr("other storage nodes are silent"));
+  fault.heal();
+  death.heal();
+  rest();
+}
+
 TEST_P(Delays, TrainsThatNoBuilderTakesAreLateToo) {
   open_hall();
   const auto& run = start(kTrains);

@@ -26,7 +26,7 @@ constexpr Duration kTrainsEvery = 200ms;
 constexpr Duration kLeastImageGap = 170ms;
 constexpr Duration kMostImageGap = 300ms;
 constexpr Duration kStatusEvery = 1s;
-constexpr Duration kDelayLasts = 1200ms;  // The coordinator repeats it twice a second.
+constexpr Duration kDelayLasts = 2500ms;  // The coordinator renews it with each new sign.
 
 Json live_json(const LiveTrain& train) {
   Json live{{"train_id", raw(train.train)},

@@ -22,6 +22,8 @@ constexpr Duration kGrowth = 300ms;  // Within those steps, of a hall that falls
 constexpr Duration kShortPause = 100ms;
 constexpr Duration kPausesInAll = 400ms;
 constexpr Duration kLongPause = 1s;
+constexpr Duration kReportedWithin = 1500ms;  // A pause, after its end.
+constexpr Duration kRemembered = 1min;
 
 constexpr auto kSaved = raw(TrainPhase::saved);
 
@@ -103,8 +105,10 @@ bool DelayWatch::observe(const TrainTimes& times, const TrainWaits& waits) {
 void DelayWatch::on_tick(bool coordinates) {
   if (host_.now() - step_began_ < kStep) return;
   step_began_ = host_.now();
+  follow_limps();
   if (keeper_.catalog().open_runs().empty()) {
     steps_.assign(1, {});
+    longest_.clear();
     suspected_.clear();
     delays_.clear();
     last_late_.reset();
@@ -112,6 +116,9 @@ void DelayWatch::on_tick(bool coordinates) {
     usual_intake_time_.reset();
     return;
   }
+  const WallTime now = steps_.back().ended = view_.hall_time();
+  longest_[now] = steps_.back().longest;
+  longest_.erase(longest_.begin(), longest_.lower_bound(now - kRemembered));
   review();
   if (coordinates) note_in_runs();
   if (steps_.size() == kSteps) steps_.pop_front();
@@ -132,17 +139,20 @@ void DelayWatch::review() {
   const std::vector<Delay> before = std::exchange(suspected_, std::move(found));
   delays_.clear();
   for (Delay& delay : suspected_) {
-    delay.longest = seen.longest[kSaved];
-    delay.until = view_.hall_time();
     const auto known = std::ranges::find_if(before, std::bind_front(is_same_trouble, delay));
-    delay.from = known != before.end() ? known->from : delay.until - delay.longest;
-    if (known != before.end()) delays_.push_back(delay);
+    if (known == before.end()) continue;
+    delay.from = std::min(delay.from, known->from);
+    delays_.push_back(delay);
   }
 }
 
 std::vector<Delay> DelayWatch::diagnose(const Observations& seen) {
   const std::vector<NodeId> nodes = pausing(seen);
-  std::vector<Delay> found = held_up_by(nodes, seen);
+  std::vector<Delay> found;
+  for (const Role role : {Role::frontend, Role::builder, Role::storage, Role::control}) {
+    const auto first = std::ranges::find(nodes, role, &NodeId::role);
+    if (first != nodes.end()) found.push_back(delay_by({first, nodes.end()}));
+  }
   const auto has_late_trains = [](const Observations& step) { return step.late_trains != 0; };
   if (std::ranges::count_if(steps_, has_late_trains) < kLateSteps) return found;
   Delay late = why_late(seen, nodes, view_);
@@ -155,6 +165,10 @@ std::vector<Delay> DelayWatch::diagnose(const Observations& seen) {
     last_late_ = late;
     last_late_->until = view_.hall_time() + seen.longest[kSaved] + kStep * kSteps;
   }
+  const auto first = std::ranges::find_if(steps_, has_late_trains);
+  late.from = first->ended - kStep / 2 - first->longest[kSaved];
+  late.until = std::ranges::find_if(steps_.rbegin(), steps_.rend(), has_late_trains)->ended;
+  late.longest = seen.longest[kSaved];
   std::erase_if(found, std::bind_front(is_same_trouble, late));
   found.insert(found.begin(), late);
   return found;
@@ -170,6 +184,35 @@ std::vector<NodeId> DelayWatch::pausing(const Observations& seen) const {
   }
   std::ranges::stable_sort(nodes, std::greater{}, [&](NodeId it) { return seen.pauses.at(it); });
   return nodes;
+}
+
+// For the first of the nodes.
+Delay DelayWatch::delay_by(std::span<const NodeId> pausing) const {
+  const NodeId node = pausing.front();
+  const auto tells_of_it = [node](const Observations& step) { return step.pauses.contains(node); };
+  const auto first = std::ranges::find_if(steps_, tells_of_it);
+  const WallTime from = first->ended - kStep - first->pauses.at(node);
+  const Observations::ByPhase longest = longest_since(from - kReportedWithin);
+  Delay delay = held_up_by(pausing, longest);
+  delay.from = from;
+  delay.until = std::ranges::find_if(steps_.rbegin(), steps_.rend(), tells_of_it)->ended;
+  delay.longest = longest[kSaved];
+  return delay;
+}
+
+Observations::ByPhase DelayWatch::longest_since(WallTime from) const {
+  Observations all;
+  for (auto step = longest_.lower_bound(from); step != longest_.end(); ++step) {
+    all.add(Observations{.longest = step->second});
+  }
+  return all.longest;
+}
+
+void DelayWatch::follow_limps() {
+  const WallTime now = view_.hall_time();
+  const auto limping = limping_nodes(keeper_.catalog(), now);
+  std::erase_if(limping_since_, [&](const auto& it) { return !limping.contains(it.first); });
+  for (const unsigned node : limping | std::views::keys) limping_since_.try_emplace(node, now);
 }
 
 // Trains were late all along, and each third of the time had slower ones than the one before.
@@ -197,12 +240,14 @@ std::vector<Delay> DelayWatch::present() const {
   if (keeper_.catalog().open_runs().empty()) return delays;
   for (const auto& [node, limp] : limping_nodes(keeper_.catalog(), view_.hall_time())) {
     if (std::ranges::count(delays_, storage_node(node), &Delay::node) != 0) continue;
+    const auto since = limping_since_.find(node);
+    if (since == limping_since_.end()) continue;
     delays.push_back({.phase = TrainPhase::storage,
                       .node = storage_node(node),
                       .cause = cause_of(limp),
-                      .from = view_.hall_time() - kStep,
+                      .from = since->second,
                       .until = view_.hall_time(),
-                      .longest = steps_.back().longest[kSaved]});
+                      .longest = longest_since(since->second - kStep * kSteps)[kSaved]});
   }
   return delays;
 }
@@ -214,8 +259,14 @@ void DelayWatch::note_in_runs() {
     const Run& entry = *keeper_.catalog().find(run);
     const WallTime began = entry.settings.beat.trigger_of(entry.first);
     for (Delay delay : delays) {
+      // It is an earlier run's if it had ended, or had been made up for, before this one began.
+      const bool is_limp = std::ranges::count(delays_, delay.node, &Delay::node) == 0;
+      if (is_limp ? delay.from < began : delay.until - began < kReportedWithin) continue;
+      // The table names such a node for longer than it pauses, and it tells of each pause itself.
+      if (is_limp && delay.cause == DelayCause::pauses) continue;
       delay.from = std::max(delay.from, began);
-      if (delay.from < delay.until) commands.emplace_back(NoteDelay{run, delay});
+      delay.longest = std::min(delay.longest, delay.until - began);
+      commands.emplace_back(NoteDelay{run, delay});
     }
   }
   if (!commands.empty()) keeper_.propose(std::move(commands));

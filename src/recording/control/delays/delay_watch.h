@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,9 @@ class DelayWatch {
   void review();
   [[nodiscard]] std::vector<Delay> diagnose(const Observations& seen);
   [[nodiscard]] std::vector<NodeId> pausing(const Observations& seen) const;
+  [[nodiscard]] Delay delay_by(std::span<const NodeId> pausing) const;
+  [[nodiscard]] Observations::ByPhase longest_since(WallTime from) const;
+  void follow_limps();
   [[nodiscard]] bool falls_behind() const;
   [[nodiscard]] bool is_aftermath(const Delay& late) const;
   [[nodiscard]] std::vector<Delay> present() const;
@@ -45,6 +49,9 @@ class DelayWatch {
   const HallView& view_;
   CatalogKeeper& keeper_;
   std::deque<Observations> steps_{1};  // Oldest first. The last is filling.
+  // For a minute, since a pause is reported only once it is over.
+  std::map<WallTime, Observations::ByPhase> longest_;
+  std::map<unsigned, WallTime> limping_since_;  // By storage node.
   Instant step_began_ = host_.now();
   // Since when each front-end has had trains, while no builder has told of any.
   std::map<NodeId, Instant> untaken_since_;

@@ -137,12 +137,13 @@ Delay why_late(const Observations& seen, std::span<const NodeId> pausing, const 
                        [phase](NodeId node) { return takes_part(node.role, phase); });
   if (!paused.empty()) return blame(phase, paused, DelayCause::pauses);
 
-  const std::vector<NodeId> silent = nodes_where(view, [&](NodeId node) {
+  std::vector<NodeId> silent = nodes_where(view, [&](NodeId node) {
     const bool is_news = view.peer(node).reported &&
                          view.silence(node) < seen.longest[raw(saved)] + kSilenceMattersFor;
     return takes_part(node.role, phase) && view.silence(node) > kSilentAfter &&
            (is_news || node == delay.node) && !lacks_cpu(node, view);
   });
+  std::ranges::stable_partition(silent, [&](NodeId node) { return node.role == delay.node.role; });
   if (!silent.empty()) return blame(phase, silent, DelayCause::silent);
 
   if (!view.peers().contains(delay.node)) return {phase, delay.node, DelayCause::silent};
@@ -156,17 +157,12 @@ Delay why_late(const Observations& seen, std::span<const NodeId> pausing, const 
   return delay;
 }
 
-std::vector<Delay> held_up_by(std::span<const NodeId> pausing, const Observations& seen) {
-  std::vector<Delay> delays;
-  for (const Role role : {Role::frontend, Role::builder, Role::storage, Role::control}) {
-    const auto first = std::ranges::find(pausing, role, &NodeId::role);
-    if (first == pausing.end()) continue;
-    const TrainPhase phase = std::ranges::max(
-        {offer, transfer, processing, storage, verdict}, {},
-        [&](TrainPhase it) { return takes_part(role, it) ? seen.longest[raw(it)] : -1ns; });
-    delays.push_back(blame(phase, {first, pausing.end()}, DelayCause::pauses));
-  }
-  return delays;
+Delay held_up_by(std::span<const NodeId> pausing, const Observations::ByPhase& longest) {
+  const TrainPhase phase =
+      std::ranges::max({offer, transfer, processing, storage, verdict}, {}, [&](TrainPhase it) {
+        return takes_part(pausing.front().role, it) ? longest[raw(it)] : -1ns;
+      });
+  return blame(phase, pausing, DelayCause::pauses);
 }
 
 bool waits_for_cpu(unsigned storage_node, const HallView& view) {

@@ -14,8 +14,8 @@ namespace trainline {
 // For observations that have late trains. `pausing` has the node that paused most first.
 Delay why_late(const Observations& seen, std::span<const NodeId> pausing, const HallView& view);
 
-// One for each role, of pauses that the hall has made up for.
-std::vector<Delay> held_up_by(std::span<const NodeId> pausing, const Observations& seen);
+// For the first of these nodes, whose pauses the hall has made up for.
+Delay held_up_by(std::span<const NodeId> pausing, const Observations::ByPhase& longest);
 
 // Whether the node or the builders lack CPU. Its link and its disk then seem slow, but are not.
 bool waits_for_cpu(unsigned storage_node, const HallView& view);

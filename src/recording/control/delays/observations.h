@@ -12,9 +12,11 @@ namespace trainline {
 // each time that its builder reports it.
 struct Observations {
   using ByNode = std::map<NodeId, Duration>;
+  using ByPhase = std::array<Duration, kTrainPhases>;
 
+  WallTime ended{};
   unsigned late_trains = 0;
-  std::array<Duration, kTrainPhases> longest{};  // Of all trains, by TrainPhase.
+  ByPhase longest{};  // Of all trains.
   // Of the late ones: what each phase took beyond its due, by the node that they waited for.
   std::array<ByNode, kTrainPhases> excess;
   std::map<NodeId, unsigned> late_by_builder;
