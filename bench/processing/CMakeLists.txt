@@ -1,11 +1,8 @@
 find_package(benchmark REQUIRED)
 
 add_executable(bench_processing processing_bench.cpp)
-target_link_libraries(bench_processing PRIVATE trainline_builder trainline_sources
+target_link_libraries(bench_processing PRIVATE trainline_processing trainline_sources
                                                benchmark::benchmark)
-
-add_executable(bench_packing packing_bench.cpp)
-target_link_libraries(bench_packing PRIVATE trainline_processing trainline_sources)
 
 add_executable(bench_spots spots_bench.cpp)
 target_link_libraries(bench_spots PRIVATE trainline_processing)

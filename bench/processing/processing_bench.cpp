@@ -4,9 +4,9 @@
 #include <benchmark/benchmark.h>
 #include <fmt/format.h>
 
-#include "base/frame_sum.h"
-#include "builder/assembly.h"
 #include "processing/calibration/constants.h"
+#include "processing/calibration/corrector.h"
+#include "processing/module/module_encoder.h"
 #include "sources/synthetic.h"
 
 namespace trainline {
@@ -36,17 +36,13 @@ struct Input {
         writer.finish();
         darks.push_back(writer.bytes());
       }
-      constants.push_back({{}, compute_constants(kShape, darks)});
+      constants.push_back(compute_constants(kShape, darks));
       fragments.push_back(read_fragment(module, TrainId{2000}, false));
-      for (unsigned i = 0; i < kShape.frames; ++i) {
-        sums.push_back(frame_sum(frame_of(fragments.back(), i)));
-      }
     }
   }
 
-  std::vector<Piece> constants;
+  std::vector<Bytes> constants;
   std::vector<Bytes> fragments;
-  std::vector<std::uint32_t> sums;
   Tuning tuning{.regions = {{"beam", 0, 0, 0, 64, 128}}};
 };
 
@@ -67,7 +63,7 @@ void correct(benchmark::State& state, SimdPath path) {
   std::vector<std::uint16_t> photons(kShape.frame_pixels());
   measure(state, [&](const Input& in) {
     for (unsigned module = 0; module < kShape.modules; ++module) {
-      const Corrector corrector(kShape, module, in.constants[module].bytes, Processing::photons, {},
+      const Corrector corrector(kShape, module, in.constants[module], Processing::photons, {},
                                 in.tuning, path);
       for (unsigned i = 0; i < kShape.frames; ++i) {
         benchmark::DoNotOptimize(
@@ -77,34 +73,36 @@ void correct(benchmark::State& state, SimdPath path) {
   });
 }
 
-// All that a builder does with a frame. Modules take turns, as their messages do.
-void assemble(benchmark::State& state, Processing processing) {
+// All that a front-end does with a frame, in jobs of the size that it makes.
+void encode(benchmark::State& state, Processing form, bool judges) {
+  constexpr unsigned kFramesInJob = 64;
+  std::size_t encoded = 0;
   measure(state, [&](const Input& in) {
-    Assembly assembly(
-        {{}, {.shape = kShape, .processing = processing}, in.tuning, kShape.frames, in.constants});
-    for (unsigned i = 0; i < kShape.frames; ++i) {
-      for (unsigned module = 0; module < kShape.modules; ++module) {
-        const auto frame = frame_of(in.fragments[module], i);
-        check(frame_sum(frame) == in.sums[module * kShape.frames + i], "a frame is as it was made");
-        assembly.add_frame(module, frame);
+    encoded = 0;
+    for (unsigned module = 0; module < kShape.modules; ++module) {
+      const ModuleEncoder encoder({.shape = kShape,
+                                   .module = module,
+                                   .form = form,
+                                   .constants_crc = 1,
+                                   .conversion = {.common_mode = form == Processing::photons},
+                                   .tuning = in.tuning,
+                                   .judges = judges},
+                                  in.constants[module]);
+      std::vector<EncodedFrames> parts;
+      for (unsigned first = 0; first < kShape.frames; first += kFramesInJob) {
+        std::vector<ReadFrame> frames;
+        for (unsigned i = first; i < std::min(first + kFramesInJob, kShape.frames); ++i) {
+          frames.push_back(
+              {in.fragments[module].slice(i * kShape.frame_bytes(), kShape.frame_bytes())});
+        }
+        const ReadFrames job{{}, first, frames};
+        parts.push_back(std::move(encoder.encode({&job, 1}).front()));
       }
-    }
-    benchmark::DoNotOptimize(assembly.measure(ModuleSet::first(kShape.modules)));
-  });
-}
-
-// The same for an offset run, without the live work.
-void only_encode(benchmark::State& state) {
-  measure(state, [&](const Input& in) {
-    std::vector<PieceWriter> writers;
-    for (const Piece& constants : in.constants) writers.emplace_back(kShape, constants.bytes, 1);
-    for (unsigned i = 0; i < kShape.frames; ++i) {
-      for (unsigned module = 0; module < kShape.modules; ++module) {
-        benchmark::DoNotOptimize(frame_sum(frame_of(in.fragments[module], i)));
-        writers[module].add_frame(frame_of(in.fragments[module], i));
-      }
+      encoded += encoder.join({}, parts).size();
     }
   });
+  state.counters["ratio"] =
+      static_cast<double>(kShape.train_bytes()) / static_cast<double>(encoded);
 }
 
 }  // namespace
@@ -116,9 +114,10 @@ int main(int argc, char** argv) {
     benchmark::RegisterBenchmark(fmt::format("correct/{}", simd_path_name(path)).c_str(), correct,
                                  path);
   }
-  benchmark::RegisterBenchmark("assemble/offset_without_live", only_encode);
-  benchmark::RegisterBenchmark("assemble/offset", assemble, Processing::offset);
-  benchmark::RegisterBenchmark("assemble/photons", assemble, Processing::photons);
+  benchmark::RegisterBenchmark("encode/raw", encode, Processing::raw, true);
+  benchmark::RegisterBenchmark("encode/offset_unjudged", encode, Processing::offset, false);
+  benchmark::RegisterBenchmark("encode/offset", encode, Processing::offset, true);
+  benchmark::RegisterBenchmark("encode/photons", encode, Processing::photons, true);
   benchmark::SetDefaultTimeUnit(benchmark::kMillisecond);
   benchmark::Initialize(&argc, argv);
   benchmark::RunSpecifiedBenchmarks();

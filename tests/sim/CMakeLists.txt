@@ -173,3 +173,7 @@ plant_bug(held_train_called_missing recording/control/runs/suppliers.cpp
   "if (!is_held) orphans.push_back({train, reason})"
   "orphans.push_back({train, Reason::not_sent})"
   "was handed in in time" --sources)
+plant_bug(summaries_of_two_tunings recording/builder/assembly.cpp
+  "return summary.basis =="
+  "return summary.basis.has_value() || summary.basis =="
+  "has wrong spots")

@@ -162,6 +162,12 @@ void Checker::check_frames(const Run& run, const Train& train) {
   const Run* dark = catalog_.find(settings.dark_run);
   const ModuleSet seen =
       verdict.present() - (dark == nullptr ? ModuleSet{} : modules_without_dark(*dark));
+  if (const auto& result = verdict.result;
+      dark != nullptr && !settings.dark && result && result->is_measured() &&
+      result->missing == ModuleSet::first(settings.shape.modules) - seen &&
+      result->by_frame.lit != lit) {
+    return world_.fail("{} has lit pixels that its tuning does not give", name);
+  }
   const std::size_t pixels = settings.shape.frame_pixels();
   // An attempt that was adopted with no parity may have seen modules that it had yet to store.
   // Where those could decide, either choice is right.

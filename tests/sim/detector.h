@@ -5,7 +5,7 @@
 #include <optional>
 #include <span>
 
-#include "builder/constants_cache.h"
+#include "protocol/constants/constants_cache.h"
 #include "sim/world.h"
 #include "sources/frame_maker.h"
 

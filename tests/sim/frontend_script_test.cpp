@@ -10,6 +10,7 @@
 #include <set>
 #include <thread>
 
+#include "base/crc.h"
 #include "frontend/frontend.h"
 #include "sim/random.h"
 #include "sim/show.h"
@@ -99,6 +100,16 @@ class FrontendScript : public testing::Test, private Host {
     }
     for (const auto& task : tasks) task();
     frontend_->on_tick();
+    finish_jobs();
+  }
+  // The newest goes first.
+  void finish_jobs() {
+    while (has_cores && !jobs_.empty()) {
+      const auto [work, done] = std::move(jobs_.back());
+      jobs_.pop_back();
+      work();
+      done(nullptr);
+    }
   }
   void say(const Message& message) {
     fmt::print("builder-0 -> frontend-0: {}\n", show(message));
@@ -119,7 +130,7 @@ class FrontendScript : public testing::Test, private Host {
   std::vector<std::uint64_t> offered() {
     std::set<std::uint64_t> trains;
     for (const auto& [offer, payload] : heard<Offer>()) {
-      sizes_[offer.train.train] = offer.size;
+      offers_[offer.train.train] = offer;
       trains.insert(offer.train.train - first);
     }
     return {trains.begin(), trains.end()};
@@ -133,19 +144,21 @@ class FrontendScript : public testing::Test, private Host {
     const auto lacks = heard<Lack>();
     return lacks.empty() ? Reason::none : lacks.front().first.reason;
   }
-  // Whether an offered fragment, once pulled and unpacked, has the frames that were pushed.
+  // Whether an offered fragment, once pulled and decoded, has the frames that were pushed.
   bool arrives_intact(TrainId train, Look look = Look::calm) {
-    say(Pull{{kRun, train}, 0, sizes_.at(train)});
-    FragmentUnpacker unpacker({{kRun, train}, 0, kShape});
-    unsigned right = 0;
-    const FrameSink sink{[&, position = 0U](auto frame) mutable {
-      const Pixels pushed = frame_of(train, position++, look);
-      right += std::ranges::equal(frame, std::as_bytes(std::span(pushed))) ? 1 : 0;
-    }};
-    for (const auto& [data, payload] : heard<FragmentData>()) {
-      unpacker.add(data.offset, payload, sizes_.at(train), sink);
-    }
-    return right == kShape.frames;
+    const Offer& offer = offers_.at(train);
+    say(Pull{{kRun, train}, 0, offer.size});
+    IncomingFragment fragment({train, 0, kShape, kShape.frames}, offer.summary.size,
+                              offer.summary.crc, offer.size);
+    auto progress = IncomingFragment::Progress::more;
+    for (const auto& [data, payload] : heard<FragmentData>()) progress = fragment.add(payload);
+    if (progress != IncomingFragment::Progress::whole) return false;
+    const ModulePiece piece = fragment.take();
+    Pixels stored(kShape.frame_pixels());
+    return std::ranges::all_of(piece.index.chunks, [&](const Chunk& chunk) {
+      return decode_chunk(piece.bytes.span().subspan(chunk.offset, chunk.size), stored) &&
+             stored == frame_of(train, chunk.position, look);
+    });
   }
   nlohmann::json status() {
     nlohmann::json all = nlohmann::json::object();
@@ -154,6 +167,7 @@ class FrontendScript : public testing::Test, private Host {
   }
 
   Intake* intake = nullptr;
+  bool has_cores = true;
   const TrainId first = Beat{}.train_at(WallTime{1'800'000'000s});
 
  private:
@@ -168,8 +182,9 @@ class FrontendScript : public testing::Test, private Host {
     sent_.emplace_back(message, std::move(payload));
   }
   [[nodiscard]] bool linked(NodeId peer) const override { return peer == kBuilder; }
-  void offload(Pool /*pool*/, std::function<void()> /*work*/, Done /*done*/) override {
-    ADD_FAILURE() << "hardware needs no thread of the front-end's";
+  void offload(Pool pool, std::function<void()> work, Done done) override {
+    EXPECT_EQ(pool, Pool::encode) << "hardware needs no thread of the front-end's";
+    jobs_.emplace_back(std::move(work), std::move(done));
   }
 
   Config config_;
@@ -178,11 +193,12 @@ class FrontendScript : public testing::Test, private Host {
   std::mutex mutex_;
   std::vector<std::function<void()>> posted_;
   std::vector<std::pair<Message, Bytes>> sent_;
-  std::map<TrainId, std::uint32_t> sizes_;
+  std::vector<std::pair<std::function<void()>, Done>> jobs_;
+  std::map<TrainId, Offer> offers_;
   std::optional<Frontend> frontend_;
 };
 
-TEST_F(FrontendScript, APushedTrainIsOfferedPackedAndForgottenWithItsVerdict) {
+TEST_F(FrontendScript, APushedTrainIsOfferedEncodedAndForgottenWithItsVerdict) {
   start_run();
   push(first);
   EXPECT_THAT(offered(), ElementsAre(0));
@@ -282,12 +298,38 @@ TEST_F(FrontendScript, TheBufferHoldsItsSlotsOfNoise) {
   EXPECT_EQ(status()["overflows"], 1);
 }
 
-TEST_F(FrontendScript, AndTwiceAsManyFragmentsThatPack) {
+TEST_F(FrontendScript, AndTwiceAsManyFragmentsThatShrink) {
   start_run();
   for (unsigned train = 0; train < 8; ++train) push(first + train);
   EXPECT_EQ(status()["overflows"], 0);
   EXPECT_EQ(offered().size(), 8U);
   EXPECT_TRUE(arrives_intact(first));
+}
+
+TEST_F(FrontendScript, ATrainThatWaitsForACoreIsNotCalledLacking) {
+  start_run();
+  has_cores = false;
+  for (unsigned train = 0; train < 3; ++train) push(first + train);
+  const Claims claims{.claims = {{.train = {kRun, first}, .lease = 1s}}};
+  say(claims);  // The first is answered by the offer.
+  say(claims);
+  EXPECT_EQ(heard<Later>().size(), 1U);
+  EXPECT_THAT(heard<Lack>(), IsEmpty());
+  EXPECT_EQ(status()["open_trains"], 3);
+  has_cores = true;
+  wait(0s);
+  EXPECT_THAT(offered(), ElementsAre(0, 1, 2));
+  for (unsigned train = 0; train < 3; ++train) EXPECT_TRUE(arrives_intact(first + train));
+}
+
+TEST_F(FrontendScript, WithNoCoreAtAllTheOldestTrainsThatWaitAreShed) {
+  start_run();
+  has_cores = false;
+  const unsigned begun = trainline::Host::kMostEncoders;
+  for (unsigned train = 0; train < begun + 7; ++train) push(first + train);
+  EXPECT_EQ(status()["open_trains"], begun + 7);
+  EXPECT_EQ(lack_of(first + begun + 1), Reason::overload);
+  EXPECT_EQ(lack_of(first + begun + 2), Reason::none);
 }
 
 TEST_F(FrontendScript, BetweenRunsTheLiveViewGetsATrainsFirstFrames) {
@@ -297,10 +339,11 @@ TEST_F(FrontendScript, BetweenRunsTheLiveViewGetsATrainsFirstFrames) {
   EXPECT_EQ(heard<PeekData>().size(), 1U);
   push(first + 1);
   const auto [data, payload] = heard<PeekData>().at(0);
-  FragmentLabel label{{{}, first + 1}, 0, kShape};
-  label.shape.frames = 2;
-  EXPECT_EQ(FragmentUnpacker(label).add(0, payload, payload.size(), {[](auto /*frame*/) {}}),
-            FragmentUnpacker::Progress::whole);
+  ASSERT_EQ(payload.size(), 2 * kShape.frame_bytes());
+  EXPECT_EQ(data.crc, crc32c(payload.span()));
+  const Pixels second = frame_of(first + 1, 1);
+  EXPECT_TRUE(std::ranges::equal(payload.span().last(kShape.frame_bytes()),
+                                 std::as_bytes(std::span(second))));
 }
 
 TEST_F(FrontendScript, ASourceMayHaveAThreadOfItsOwn) {

@@ -43,7 +43,8 @@ StreamWorker::StreamWorker(Host& host, const Config& config, ReadingSource& devi
             {.group = crc32c(std::as_bytes(std::span(*options_.group))),
              .on_built = std::bind_front(&StreamWorker::note, this),
              .on_tick = [this](unsigned builders) { builders_ = builders; }}),
-      constants_(host, session_.catalog(), session_.reader(), cache_, config.detector.shape),
+      constants_(host, session_.catalog(), session_.reader(), &cache_, config.detector.shape,
+                 ModuleSet::first(config.detector.shape.modules)),
       fetcher_(host, session_.receiver(), session_.reader()) {
   session_.perform({session_.sync(options_.timeout)}, [this] { prepare_memory(); });
 }

@@ -4,10 +4,10 @@
 #include <map>
 #include <memory>
 
-#include "builder/constants_loader.h"
 #include "client/session.h"
 #include "control/runs/reading_source.h"
 #include "live/live_feed.h"
+#include "protocol/constants/constants_loader.h"
 #include "stream/group_seat.h"
 #include "stream/train_fetcher.h"
 #include "stream/train_renderer.h"

@@ -343,7 +343,7 @@ class Doctor {
 
   std::string memory() {
     const auto has = static_cast<double>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
-    // Beside its buffer, a front-end has its dark offsets and the fragment that it is packing.
+    // Beside its buffer, a front-end has its dark offsets and the fragment that it is encoding.
     // With UDP, its intake process keeps as much again.
     const unsigned copies = config_.detector.source == DetectorConfig::Source::udp ? 2 : 1;
     const auto buffers =

@@ -9,7 +9,8 @@
 #include "catalog/layout.h"
 #include "config/addresses.h"
 #include "config/roster.h"
-#include "processing/packing/packing.h"
+#include "frontend/readout/frame_intake.h"
+#include "processing/module/module_encoder.h"
 #include "processing/piece.h"
 #include "protocol/schedule_times.h"
 
@@ -19,8 +20,6 @@ namespace {
 constexpr Duration kLongestWait = 5s;
 constexpr std::size_t kPiecesOnSharedHost = 32;
 constexpr std::size_t kTrainsOnOwnHost = 3;  // One that enters, one that leaves, and a takeover.
-constexpr std::size_t kMessageBytes = 512 << 10;  // The largest part of a fragment that is sent.
-constexpr std::size_t kBytesInMessages = 64 << 20;
 
 // The arguments of keep_buffers_ready.
 struct Buffers {
@@ -49,11 +48,18 @@ std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
 
   std::vector<Buffers> all;
   if (self.role == Role::frontend) {
-    // The buffer, and the fragment that is being packed.
-    const std::size_t stream = max_stream_bytes(shape);
-    const std::size_t page = PackedStream::page_bytes_for(stream);
-    all.push_back(
-        {(config.detector.slots() + 1) * (stream / page), page, page, PackedStream::kPageUse});
+    // The trains that are being read out and encoded. Those of a detector with its own IDs are also
+    // kept until their verdicts, or between runs for the buffer's time.
+    const std::size_t slots = config.detector.slots();
+    const std::size_t read = config.detector.gives_train_ids()
+                                 ? slots + 1
+                                 : std::min(slots + 1, 2 * ReadoutGroup(config.detector).trains());
+    const std::size_t slot = FrameIntake::slot_bytes(shape);
+    all.push_back({read * shape.fragment_bytes() / slot, slot, slot});
+    // Encoded frames get the rest of the buffer's size, or at least what a flowing hall needs.
+    const std::size_t encoded = std::max(slots + 1 - read, slots / 4);
+    const std::size_t segment = ModuleEncoder::segment_bytes(shape);
+    all.push_back({encoded * shape.fragment_bytes() / segment, segment, segment});
   } else if (self.role == Role::builder) {
     const RunSettings run{.shape = shape,
                           .storage = config.hall.storage,
@@ -61,20 +67,12 @@ std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
                           .protection = roster_of(config).protection};
     const std::size_t rows = parity_rows(run, StorageSet::first(run.storage));
     const std::size_t bunch = ScheduleTimes(config).bunch;
-    // Fragments arrive faster than they are unpacked.
-    if (usual <= kMessageBytes) {
-      all.push_back({bunch * shape.modules, usual, usual});
-    } else if (has_own_host) {
-      for (const std::size_t size : {kMessageBytes, kMessageBytes / 2}) {
-        all.push_back({kBytesInMessages / kMessageBytes, size, size});
-      }
-    }
     const std::size_t affordable =
         config.hall.builder_memory_bytes / ((shape.modules + rows) * largest);
     const std::size_t trains =
         std::min(affordable, std::max(bunch, has_own_host ? kTrainsOnOwnHost : 1));
     for (std::size_t train = 0; train < trains; ++train) {
-      all.push_back({shape.modules, PieceWriter::buffer_bytes(shape), ready});
+      all.push_back({shape.modules, largest, ready});
       all.push_back({rows, largest, ready});
     }
   } else if (self.role == Role::storage) {

@@ -1,19 +1,20 @@
 #include "builder/analyst.h"
 
-#include "base/panels.h"
 #include "catalog/constants_coverage.h"
 #include "catalog/pulse_plan.h"
+#include "protocol/constants/recipes.h"
 
 namespace trainline {
 namespace {
 
-bool has_offsets_of_other_cells(const Catalog& catalog, Assembly& assembly, ModuleSet present) {
-  const std::vector<Piece>& constants = assembly.recipe().constants;
+bool has_offsets_of_other_cells(const Catalog& catalog, const Assembly& assembly,
+                                ModuleSet present) {
+  const std::vector<Piece>& constants = assembly.recipe()->constants;
   if (constants.empty()) return false;
-  const RunSettings& run = assembly.recipe().settings;
+  const RunSettings& run = assembly.recipe()->settings;
   const Run* dark = catalog.find(constants.front().info.key.range.run);
   for (const unsigned module : present.members()) {
-    for (const Chunk& chunk : assembly.piece(module).chunks()) {
+    for (const Chunk& chunk : assembly.piece(module).index.chunks) {
       if (!chunk.named_cell) break;
       const unsigned cell = *chunk.named_cell;
       if (cell_of_row(run, dark, module, chunk.row()).value_or(cell) != cell) return true;
@@ -22,20 +23,20 @@ bool has_offsets_of_other_cells(const Catalog& catalog, Assembly& assembly, Modu
   return false;
 }
 
-Sensor sensor_of(const std::optional<Geometry>& geometry, const Shape& shape,
-                 std::string_view name) {
-  return geometry ? geometry->sensor : usual_sensor(shape, name);
-}
-
 }  // namespace
 
 std::unique_ptr<Assembly> Analyst::begin(const Run& run, TrainId train) const {
   const RunSettings& settings = run.settings;
-  Recipe recipe{{run.id, train}, settings, run.tuning_at(train), settings.frames()};
-  if (settings.keep == Keep::spots) {
-    recipe.spots_on = sensor_of(settings.geometry, settings.shape, settings.detector_name);
+  const Tuning& tuning = run.tuning_at(train);
+  const bool has_constants = constants_.find(dark_run_for(settings)) != nullptr;
+  if (std::exchange(last_catalog_, catalog_.identity()) != catalog_.identity() || !last_recipe_ ||
+      last_recipe_->run != run.id || last_recipe_->tuning != tuning ||
+      last_recipe_->constants.empty() == has_constants) {
+    last_recipe_ = std::make_shared<Recipe>(run.id, settings, tuning, constants_for(settings));
   }
-  return begin(std::move(recipe));
+  auto assembly = begin(last_recipe_, train, settings.frames());
+  assembly->set_time(settings.beat.trigger_of(train));
+  return assembly;
 }
 
 std::unique_ptr<Assembly> Analyst::begin_sample(TrainId train, unsigned frames,
@@ -50,41 +51,36 @@ std::unique_ptr<Assembly> Analyst::begin_sample(TrainId train, unsigned frames,
                              .measured_with = constants_.newest_loaded()};
   const Tuning& tuning = catalog_.tuning_at(train, tuning_horizon(config_.detector.beat, train));
   const Sensor sensor = sensor_of(geometry_, settings.shape, config_.detector.name);
-  return begin({{{}, train}, settings, tuning, frames, {}, sensor});
+  return begin(std::make_shared<Recipe>(RunId{}, settings, tuning, constants_for(settings), sensor),
+               train, frames);
 }
 
-// Raw frames are stored without constants, but are measured with those that their run began with.
-std::unique_ptr<Assembly> Analyst::begin(Recipe recipe) const {
-  const RunSettings& settings = recipe.settings;
-  const RunId dark = settings.needs_constants() ? settings.dark_run : settings.measured_with;
-  if (const auto* found = constants_.find(dark); found != nullptr && !settings.dark) {
-    recipe.constants = *found;
-  }
-  Bytes corrected = stages_ != nullptr && !recipe.constants.empty() ? stages_->lease() : Bytes{};
-  std::shared_ptr<const Corrections> corrections = last_corrections_.lock();
-  if (!corrections || !corrections->suit(recipe)) {
-    corrections = std::make_shared<Corrections>(recipe);
-    last_corrections_ = corrections;
-  }
-  return std::make_unique<Assembly>(std::move(recipe), std::move(corrected),
-                                    std::move(corrections));
+std::vector<Piece> Analyst::constants_for(const RunSettings& settings) const {
+  const std::vector<Piece>* found = constants_.find(dark_run_for(settings));
+  return found == nullptr ? std::vector<Piece>{} : *found;
+}
+
+std::unique_ptr<Assembly> Analyst::begin(std::shared_ptr<const Recipe> recipe, TrainId train,
+                                         unsigned frames) const {
+  Bytes corrected = stages_ != nullptr && !recipe->constants.empty() ? stages_->lease() : Bytes{};
+  return std::make_unique<Assembly>(std::move(recipe), train, frames, std::move(corrected));
 }
 
 std::shared_ptr<const Findings> Analyst::conclude(Assembly& assembly, ModuleSet present) {
   // Front-ends give no such frames to a run that needs constants.
-  if (!assembly.recipe().settings.needs_constants() &&
+  if (!assembly.recipe()->settings.needs_constants() &&
       has_offsets_of_other_cells(catalog_, assembly, present)) {
     assembly.forget_constants();
   }
-  const auto train =
-      std::make_shared<BuiltTrain>(BuiltTrain{assembly.recipe(), assembly.measure(present),
-                                              std::vector<Bytes>(config_.detector.shape.modules)});
+  const auto train = std::make_shared<BuiltTrain>(
+      BuiltTrain{assembly.recipe(), assembly.has_constants(), assembly.measure(present),
+                 std::vector<Bytes>(config_.detector.shape.modules)});
   for (const unsigned module : present.members()) {
-    train->pieces[module] = assembly.piece(module).bytes();
+    train->pieces[module] = assembly.piece(module).bytes;
   }
-  train->spots = assembly.selection().spots(present);
+  train->spots = assembly.spots(present);
   auto findings = std::make_shared<Findings>(Findings{.pending = true});
-  if (train->live.keep != Keep::all) findings->decided = train->live.result.value().by_frame;
+  if (train->live.keep != Keep::all) findings->decided = assembly.decide(train->live);
   // All that is known without constants.
   if (TrainResult counts = assembly.clipped(present); counts.clipped != 0) {
     findings->result = std::move(counts);
@@ -97,7 +93,7 @@ std::shared_ptr<const Findings> Analyst::conclude(Assembly& assembly, ModuleSet 
     findings->pending = false;
     desk_.publish(train);
   };
-  if (Bytes corrected = assembly.take_corrected(); !corrected.empty()) {
+  if (Bytes corrected = assembly.take_corrected(); !corrected.empty() && train->live.result) {
     stages_->run(train->live, std::move(corrected), finish);
   } else {
     std::vector<StageResult> skipped;

@@ -3,10 +3,10 @@
 #include <memory>
 #include <optional>
 
-#include "builder/constants_loader.h"
 #include "builder/live_desk.h"
 #include "builder/stage_runner.h"
 #include "config/config.h"
+#include "protocol/constants/constants_loader.h"
 
 namespace trainline {
 
@@ -17,7 +17,7 @@ struct Findings {
   FrameResults decided;  // Known at once, if the run chooses frames.
 };
 
-// Decides how each train is corrected and measured. It passes the results through the users'
+// Decides how each train is measured. It passes the results through the users'
 // processing stages, and on to live viewers.
 class Analyst {
  public:
@@ -33,6 +33,8 @@ class Analyst {
                                                        const FramePattern& sending) const;
   // The geometry of those.
   void set_geometry(const std::optional<Geometry>& geometry) { geometry_ = geometry; }
+  // Between runs it should not keep their constants in memory.
+  void rest() { last_recipe_.reset(); }
   // These modules are whole, and no other will come.
   std::shared_ptr<const Findings> conclude(Assembly& assembly, ModuleSet present);
 
@@ -41,7 +43,9 @@ class Analyst {
   }
 
  private:
-  [[nodiscard]] std::unique_ptr<Assembly> begin(Recipe recipe) const;
+  [[nodiscard]] std::unique_ptr<Assembly> begin(std::shared_ptr<const Recipe> recipe, TrainId train,
+                                                unsigned frames) const;
+  [[nodiscard]] std::vector<Piece> constants_for(const RunSettings& settings) const;
 
   const Config& config_;
   const Catalog& catalog_;
@@ -49,7 +53,8 @@ class Analyst {
   LiveDesk& desk_;
   StageRunner* stages_;
   std::optional<Geometry> geometry_ = config_.geometry;
-  mutable std::weak_ptr<const Corrections> last_corrections_;
+  mutable std::shared_ptr<const Recipe> last_recipe_;
+  mutable std::uint64_t last_catalog_ = 0;  // Its identity then.
 };
 
 }  // namespace trainline

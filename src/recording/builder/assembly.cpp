@@ -4,242 +4,161 @@
 #include <cmath>
 #include <limits>
 
+#include "builder/selection.h"
 #include "processing/calibration/constants.h"
-#include "processing/calibration/stage_correction.h"
+#include "protocol/constants/recipes.h"
 
 namespace trainline {
 namespace {
 
 constexpr float kUnknown = std::numeric_limits<float>::quiet_NaN();
 
+std::span<std::int16_t> as_adu(const Bytes& bytes) {
+  return {reinterpret_cast<std::int16_t*>(bytes.data()), bytes.size() / sizeof(std::int16_t)};
+}
+
 }  // namespace
 
-ModuleSet Recipe::calibrated() const {
-  ModuleSet modules;
-  for (unsigned module = 0; module < constants.size(); ++module) {
-    if (has_dark_frames(settings.shape, constants[module].bytes)) modules.insert(module);
+Recipe::Recipe(RunId its_run, RunSettings its_settings, Tuning its_tuning,
+               std::vector<Piece> its_constants, std::optional<Sensor> spots_on)
+    : run(its_run),
+      settings(std::move(its_settings)),
+      tuning(std::move(its_tuning)),
+      constants(std::move(its_constants)) {
+  for (unsigned module = 0; module < settings.shape.modules; ++module) {
+    ModuleRecipe own = recipe_for(settings, tuning, module, std::nullopt);
+    if (!constants.empty()) own.constants_crc = constants[module].info.digest.crc;
+    if (spots_on) own.spots_on = spots_on;
+    modules.push_back(std::make_unique<ModuleEncoder>(
+        std::move(own), constants.empty() ? Bytes{} : constants[module].bytes));
   }
-  return modules;
 }
 
 ModuleSet Recipe::unstorable() const {
-  if (settings.processing != Processing::photons) return {};
-  return ModuleSet::first(settings.shape.modules) - calibrated();
-}
-
-Corrections::Corrections(Recipe recipe) : recipe_(std::move(recipe)) {
-  const ModuleSet calibrated = recipe_.calibrated();
-  for (unsigned module = 0; module < recipe_.constants.size(); ++module) {
-    Module& made = modules_.emplace_back(Module{recipe_.corrector(module)});
-    if (!calibrated.contains(module)) continue;
-    if (recipe_.spots_on) {
-      made.spots.emplace(made.corrector, *recipe_.spots_on, recipe_.tuning.spots);
-    } else {
-      made.meter = DifferenceMeter::for_plan(made.corrector.plan());
-    }
+  ModuleSet found;
+  if (settings.processing != Processing::photons) return found;
+  for (unsigned module = 0; module < constants.size(); ++module) {
+    if (!has_dark_frames(settings.shape, constants[module].bytes)) found.insert(module);
   }
+  return found;
 }
 
-bool Corrections::suit(const Recipe& other) const {
-  const auto memory = [](const Piece& piece) { return piece.bytes.data(); };
-  const RunSettings& settings = recipe_.settings;
-  return settings.shape == other.settings.shape &&
-         settings.processing == other.settings.processing &&
-         settings.applied_conversion() == other.settings.applied_conversion() &&
-         recipe_.tuning == other.tuning && recipe_.spots_on == other.spots_on &&
-         std::ranges::equal(recipe_.constants, other.constants, {}, memory, memory);
-}
-
-Assembly::Assembly(Recipe recipe, Bytes corrected, std::shared_ptr<const Corrections> corrections)
+Assembly::Assembly(std::shared_ptr<const Recipe> recipe, TrainId train, unsigned frames,
+                   Bytes corrected)
     : recipe_(std::move(recipe)),
-      shape_(recipe_.settings.shape),
+      train_(train),
+      frames_(frames),
       corrected_(std::move(corrected)),
-      corrections_(corrections ? std::move(corrections) : std::make_shared<Corrections>(recipe_)) {
-  const Processing processing = recipe_.settings.processing;
-  const bool stores_photons = processing == Processing::photons;
-  if (stores_photons || recipe_.spots_on) photons_.resize(shape_.frame_pixels());
-  const ModuleSet calibrated = recipe_.calibrated();
-  modules_.reserve(shape_.modules);
-  for (unsigned module = 0; module < shape_.modules; ++module) {
-    const Piece applied = processing == Processing::raw ? Piece{} : recipe_.constants.at(module);
-    const Bytes offsets = processing == Processing::offset ? applied.bytes : Bytes{};
-    modules_.push_back({PieceWriter(shape_.as_stored(processing), offsets, applied.info.digest.crc,
-                                    recipe_.settings.pulses)});
-    if (stores_photons) modules_.back().writer.record_constants(applied.info.digest.crc);
-    modules_.back().calibrated = calibrated.contains(module);
-    if (const Corrections::Module* own = corrections_->of(module)) {
-      modules_.back().corrector = &own->corrector;
-      if (own->spots) modules_.back().spots = &*own->spots;
-      if (own->meter && corrected_.empty()) modules_.back().meter = &*own->meter;
-    }
-  }
+      has_constants_(!recipe_->constants.empty()),
+      pieces_(recipe_->settings.shape.modules) {}
+
+bool Assembly::is_in_tune(const FragmentSummary& summary) const {
+  return summary.basis == recipe_->modules[summary.module]->basis();
 }
 
-void Assembly::share_codes() {
-  for (unsigned module = 0; module < shape_.modules; ++module) {
-    if (const auto* own = corrections_->of(module)) modules_[module].writer.share(own->encoder);
+bool Assembly::must_redo(const FragmentSummary& summary) const {
+  return summary.form != Processing::photons && (!is_in_tune(summary) || !corrected_.empty());
+}
+
+Bytes Assembly::corrected_of(unsigned module) const {
+  if (corrected_.empty()) return {};
+  const std::size_t size = frames_ * recipe_->settings.shape.frame_pixels() * sizeof(std::int16_t);
+  return corrected_.slice(module * size, size);
+}
+
+std::function<std::optional<ModulePiece>()> Assembly::redo(ModulePiece piece) const {
+  const unsigned module = piece.summary.module;
+  return [recipe = recipe_, module, piece = std::move(piece), place = corrected_of(module)] {
+    return recipe->modules[module]->redo(piece, as_adu(place));
+  };
+}
+
+void Assembly::add_read_frames(unsigned module, std::span<const ReadFrame> frames) {
+  pieces_[module] =
+      recipe_->modules[module]->encode_piece(train_, frames, as_adu(corrected_of(module)));
+}
+
+bool Assembly::add(ModulePiece piece) {
+  const unsigned module = piece.summary.module;
+  const ModuleRecipe& own = recipe_->modules[module]->recipe();
+  if (piece.summary.form != own.form || piece.index.constants_crc != own.applied_crc()) {
+    return false;
   }
+  pieces_[module] = std::move(piece);
+  return true;
 }
 
 void Assembly::forget_constants() {
-  check(!recipe_.settings.needs_constants(), "only raw frames do without constants");
-  recipe_.constants.clear();
-  corrected_ = {};
-}
-
-bool Assembly::is_whole(unsigned module) const { return modules_[module].frames == recipe_.frames; }
-
-// The encoder goes first where it can, because it hides the wait for the offsets.
-void Assembly::add_frame(unsigned module, std::span<const std::byte> frame) {
-  Module& state = modules_[module];
-  const bool stores_photons = recipe_.settings.processing == Processing::photons;
-  if (!stores_photons) state.writer.add_frame(frame);
-  if (selection_.needs_original(state.frames)) selection_.add_original(module, frame);
-  if (state.corrector != nullptr) {
-    std::span<std::int16_t> corrected;
-    if (!corrected_.empty()) {
-      const std::size_t index = std::size_t{module} * recipe_.frames + state.frames;
-      const Bytes place =
-          corrected_.slice(index * 2 * shape_.frame_pixels(), 2 * shape_.frame_pixels());
-      corrected = {reinterpret_cast<std::int16_t*>(place.data()), shape_.frame_pixels()};
-    }
-    const Pulse pulse = next_pulse(module);
-    const FrameSums sums =
-        state.corrector->correct(frame, pulse.row, corrected, photons_, pulse.cell, state.mode);
-    if (stores_photons) state.writer.add_frame(std::as_bytes(std::span(photons_)));
-    const std::optional<StageMaps>& maps = state.corrector->plan().stage_maps;
-    if (!state.corrector->fits(pulse.cell, state.mode) ||
-        (maps && maps->is_mostly_blind(shape_, pulse.cell, state.mode))) {
-      selection_.add_unmeasured(module, state.frames);
-    } else if (state.spots != nullptr) {
-      selection_.add_spots(module, state.frames,
-                           state.spots->find(frame, pulse, state.mode, sums, photons_));
-    }
-    state.add(sums, recipe_.tuning.regions.size());
-  }
-  if (!state.calibrated) {
-    state.add_clipped(count_clipped(shape_, recipe_.settings.conversion, frame, state.mode));
-  }
-  end_frame(module);
-}
-
-void Assembly::add_differences(unsigned module, std::span<const std::byte> differences) {
-  Module& state = modules_[module];
-  state.writer.add_differences(differences);
-  const Pulse pulse = next_pulse(module);
-  const std::span bad_cells = bad_cells_in(shape_, recipe_.constants[module].bytes, pulse.row);
-  const bool fits = state.corrector->fits(pulse.cell, state.mode);
-  if (!fits) selection_.add_unmeasured(module, state.frames);
-  state.add(fits ? state.meter->measure(differences, bad_cells) : state.corrector->unmeasured(),
-            recipe_.tuning.regions.size());
-  end_frame(module);
-}
-
-FrameSink Assembly::sink(unsigned module) {
-  const DifferenceMeter* meter = modules_[module].meter;
-  return {.on_frame = [this, module](auto frame) { add_frame(module, frame); },
-          .on_differences = [this, module](auto frame) { add_differences(module, frame); },
-          .differences_limit = meter != nullptr ? meter->limit() : std::uint16_t{0},
-          .on_cell = [this, module](std::uint16_t cell) { modules_[module].cell = cell; },
-          .on_mode = [this, module](GainMode mode) { modules_[module].mode = mode; }};
-}
-
-void Assembly::end_frame(unsigned module) {
-  if (const auto cell = std::exchange(modules_[module].cell, {}))
-    modules_[module].writer.name_cell(*cell);
-  modules_[module].writer.name_mode(modules_[module].mode);
-  ++modules_[module].frames;
-  if (is_whole(module)) modules_[module].writer.finish();
-}
-
-Pulse Assembly::next_pulse(unsigned module) const {
-  const Module& state = modules_[module];
-  Pulse pulse = pulse_at(recipe_.settings.pulses, state.frames);
-  if (state.cell) pulse.cell = *state.cell;
-  return pulse;
-}
-
-void Assembly::Module::add(const FrameSums& sums, std::size_t region_count) {
-  lit.push_back(sums.lit);
-  add_clipped(sums);
-  clipped_for_stages += sums.clipped_for_stages;
-  if (sums.doubtful_chips != 0) doubtful_chips.emplace_back(frames, sums.doubtful_chips);
-  adu.push_back(sums.adu);
-  regions.insert(regions.end(), sums.regions.begin(), sums.regions.begin() + region_count);
-}
-
-void Assembly::Module::add_clipped(const FrameSums& sums) {
-  clipped += sums.clipped;
-  uncalibrated += sums.uncalibrated;
-  invalid += sums.invalid;
-  if (sums.clipped != 0) clipped_positions.push_back(frames);
+  check(!recipe_->settings.needs_constants(), "only raw frames do without constants");
+  has_constants_ = false;
+  skip_stages();
 }
 
 LiveTrain Assembly::measure(ModuleSet present) const {
-  const Tuning& tuning = recipe_.tuning;
-  LiveTrain live{.run = recipe_.train.run,
-                 .train = recipe_.train.train,
+  const RunSettings& settings = recipe_->settings;
+  const Tuning& tuning = recipe_->tuning;
+  LiveTrain live{.run = recipe_->run,
+                 .train = train_,
                  .modules = present,
-                 .frames = recipe_.frames,
+                 .frames = frames_,
                  .tuning = tuning,
-                 .adu_per_photon = recipe_.settings.conversion.adu_per_photon,
+                 .adu_per_photon = settings.conversion.adu_per_photon,
                  .triggered = triggered_,
-                 .keep = recipe_.settings.keep};
+                 .keep = settings.keep};
   if (!present.empty()) {
-    for (const Chunk& chunk : piece(present.members().front()).chunks()) {
-      live.pulses.emplace_back(pulse_at(recipe_.settings.pulses, chunk.position)).cell =
-          chunk.cell();
+    for (const Chunk& chunk : piece(present.members().front()).index.chunks) {
+      live.pulses.emplace_back(pulse_at(settings.pulses, chunk.position)).cell = chunk.cell();
     }
   }
-  if (recipe_.constants.empty()) return live;
+  if (!has_constants_) return live;
 
-  ModuleSet measured = present & recipe_.calibrated();
-  for (const unsigned module : measured.members()) {
-    if (selection_.unmeasured(module).size() == live.frames) measured.erase(module);
+  ModuleSet measured;
+  for (const unsigned module : present.members()) {
+    const FragmentSummary& summary = pieces_[module].summary;
+    if (!is_in_tune(summary)) return live;
+    if (summary.is_calibrated && !std::ranges::all_of(summary.frames, &FrameSummary::is_unmeasured))
+      measured.insert(module);
   }
   TrainResult result = clipped(present);
-  result.dark_run = recipe_.constants.front().info.key.range.run;
-  result.missing = ModuleSet::first(shape_.modules) - measured;
+  result.dark_run = recipe_->constants.front().info.key.range.run;
+  result.missing = ModuleSet::first(settings.shape.modules) - measured;
   add_up(measured, result);
   live.lit = result.by_frame.lit;
-  if (recipe_.spots_on) result.by_frame.spots = selection_.spot_counts(measured);
   for (unsigned frame = 0; frame < live.frames; ++frame) {
     if (!result.by_frame.is_measured(frame)) continue;
     ++result.frames;
     if (live.keep == Keep::spots
             ? result.by_frame.spots[frame] >= tuning.spots.min_spots
-            : tuning.is_hit(live.lit[frame], measured.size() * shape_.frame_pixels())) {
+            : tuning.is_hit(live.lit[frame], measured.size() * settings.shape.frame_pixels())) {
       live.hits.push_back(frame);
     }
   }
   result.hits = live.hits.size();
   live.result = std::move(result);
-  if (live.keep != Keep::all) live.result->by_frame.reasons = selection_.decide(live);
+  if (live.keep != Keep::all) {
+    live.result->by_frame.reasons = choose_frames(settings, live, pieces_, is_in_doubt_);
+  }
   return live;
 }
 
 void Assembly::add_up(ModuleSet measured, TrainResult& result) const {
-  const unsigned frames = recipe_.frames;
-  const double adu_per_photon = recipe_.settings.conversion.adu_per_photon;
+  const double adu_per_photon = recipe_->settings.conversion.adu_per_photon;
   // Gives each frame's photons, and the mean of those that are known.
   const auto photons_in = [&](ModuleSet modules, auto adu_of) {
-    std::vector<std::uint64_t> adu(frames);
-    const std::vector<unsigned> members = modules.members();
-    for (const unsigned module : members) {
-      for (unsigned at = 0; at < frames; ++at) adu[at] += adu_of(modules_[module], at);
+    std::vector<std::uint64_t> adu(frames_);
+    std::vector<float> photons(frames_, modules.empty() ? kUnknown : 0);
+    for (const unsigned module : modules.members()) {
+      for (unsigned at = 0; at < frames_; ++at) {
+        const FrameSummary& frame = frames_of(module)[at];
+        adu[at] += adu_of(frame);
+        if (frame.is_unmeasured) photons[at] = kUnknown;
+      }
     }
-    std::vector<float> photons(frames);
-    std::ranges::transform(adu, photons.begin(), [&](std::uint64_t it) {
-      return static_cast<float>(static_cast<double>(it) / adu_per_photon);
-    });
-    for (const unsigned module : members) {
-      for (const unsigned at : selection_.unmeasured(module)) photons[at] = kUnknown;
-    }
-    if (members.empty()) photons.assign(frames, kUnknown);
     std::uint64_t total = 0;
     unsigned known = 0;
-    for (unsigned at = 0; at < frames; ++at) {
+    for (unsigned at = 0; at < frames_; ++at) {
       if (std::isnan(photons[at])) continue;
+      photons[at] = static_cast<float>(static_cast<double>(adu[at]) / adu_per_photon);
       total += adu[at];
       ++known;
     }
@@ -248,53 +167,79 @@ void Assembly::add_up(ModuleSet measured, TrainResult& result) const {
   };
 
   FrameResults& by_frame = result.by_frame;
-  by_frame.lit.resize(frames);
+  by_frame.lit.resize(frames_);
+  if (recipe_->seeks_spots()) by_frame.spots.resize(frames_);
   for (const unsigned module : measured.members()) {
-    for (unsigned at = 0; at < frames; ++at) by_frame.lit[at] += modules_[module].lit[at];
-    result.clipped_for_stages += modules_[module].clipped_for_stages;
-    for (const auto& [at, chips] : modules_[module].doubtful_chips) {
-      by_frame.doubtful_chips.resize(frames);
+    for (unsigned at = 0; at < frames_; ++at) {
+      const FrameSummary& frame = frames_of(module)[at];
+      by_frame.lit[at] += frame.lit;
+      result.clipped_for_stages += frame.clipped_for_stages;
+      if (!by_frame.spots.empty()) {
+        by_frame.spots[at] =
+            std::min(by_frame.spots[at] + frame.spot_count, SpotTuning::kMostSpots);
+      }
+      if (frame.doubtful_chips == 0) continue;
+      by_frame.doubtful_chips.resize(frames_);
       by_frame.doubtful_chips[at] =
-          std::min<unsigned>(by_frame.doubtful_chips[at] + chips, UINT16_MAX);
+          std::min<unsigned>(by_frame.doubtful_chips[at] + frame.doubtful_chips, UINT16_MAX);
     }
   }
   std::tie(by_frame.intensity, result.intensity) =
-      photons_in(measured, [](const Module& state, unsigned at) { return state.adu[at]; });
-  const std::vector<Region>& regions = recipe_.tuning.regions;
+      photons_in(measured, [](const FrameSummary& frame) { return frame.adu; });
+  const std::vector<Region>& regions = recipe_->tuning.regions;
   by_frame.regions.resize(regions.size());
   result.regions.resize(regions.size(), kUnknown);
   for (std::size_t i = 0; i < regions.size(); ++i) {
-    if (!regions[i].fits(shape_) || !measured.contains(regions[i].module)) continue;
-    ModuleSet own;
-    own.insert(regions[i].module);
+    if (!regions[i].fits(recipe_->settings.shape) || !measured.contains(regions[i].module)) {
+      continue;
+    }
     std::tie(by_frame.regions[i], result.regions[i]) = photons_in(
-        own,
-        [&](const Module& state, unsigned at) { return state.regions[at * regions.size() + i]; });
+        ModuleSet::only(regions[i].module),
+        [&](const FrameSummary& frame) { return i < frame.regions.size() ? frame.regions[i] : 0; });
   }
 }
 
 TrainResult Assembly::clipped(ModuleSet present) const {
   TrainResult result;
   for (const unsigned module : present.members()) {
-    const Module& state = modules_[module];
-    result.clipped += state.clipped;
-    result.uncalibrated += state.uncalibrated;
-    result.invalid += state.invalid;
-    for (const unsigned at : state.clipped_positions) result.clipped_frames.insert(module, at);
+    for (unsigned at = 0; at < frames_; ++at) {
+      const FrameSummary& frame = frames_of(module)[at];
+      result.clipped += frame.clipped;
+      result.uncalibrated += frame.uncalibrated;
+      result.invalid += frame.invalid;
+      if (frame.clipped != 0) result.clipped_frames.insert(module, at);
+    }
   }
   return result;
 }
 
+std::vector<Spot> Assembly::spots(ModuleSet present) const {
+  std::vector<Spot> all;
+  for (const unsigned module : present.members()) {
+    if (!is_in_tune(pieces_[module].summary)) continue;
+    for (const FrameSummary& frame : frames_of(module)) {
+      all.insert(all.end(), frame.spots.begin(), frame.spots.end());
+    }
+  }
+  return all;
+}
+
+FrameResults Assembly::decide(const LiveTrain& live) const {
+  if (live.result) return live.result->by_frame;
+  return {.reasons = std::vector(frames_, FrameReason::tuning_in_doubt)};
+}
+
 unsigned Assembly::keep_chosen(ModuleSet present, const FrameResults& decided) {
-  check(decided.reasons.size() == recipe_.frames, "each frame has a decision");
+  check(decided.reasons.size() == frames_, "each frame has a decision");
   std::vector<std::uint32_t> positions;
-  for (unsigned at = 0; at < recipe_.frames; ++at) {
+  for (unsigned at = 0; at < frames_; ++at) {
     if (decided.reasons[at] != FrameReason::blank) positions.push_back(at);
   }
   for (const unsigned module : present.members()) {
-    const std::string annex = selection_.annex(module, recipe_.tuning, decided);
-    if (positions.size() == recipe_.frames && annex.empty()) continue;
-    modules_[module].writer.keep_only(positions, annex);
+    ModulePiece& piece = pieces_[module];
+    const std::string annex = annex_for(recipe_->settings, recipe_->tuning, decided,
+                                        spots(ModuleSet::only(module)), piece.summary);
+    if (positions.size() != frames_ || !annex.empty()) piece.keep_only(positions, annex);
   }
   return positions.size();
 }

@@ -1,138 +1,91 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
-#include "builder/selection.h"
-#include "catalog/run.h"
-#include "processing/calibration/corrector.h"
-#include "processing/calibration/difference_meter.h"
-#include "processing/packing/packing.h"
-#include "processing/piece.h"
-#include "processing/spots/spot_search.h"
-#include "protocol/messages.h"
+#include "catalog/keys.h"
+#include "catalog/run_settings.h"
+#include "processing/module/module_encoder.h"
+#include "protocol/messages/live_messages.h"
 
 namespace trainline {
 
-// How one train is processed.
+// How trains are processed. Those of one run and one tuning share it.
 struct Recipe {
-  TrainKey train;
+  // The constants are by module. With none, nothing is corrected or measured.
+  // `spots_on`, if given, has spots sought whatever the run keeps.
+  Recipe(RunId its_run, RunSettings its_settings, Tuning its_tuning,
+         std::vector<Piece> its_constants, std::optional<Sensor> spots_on = {});
+
+  // The modules that a train must do without, because their photons cannot be counted.
+  [[nodiscard]] ModuleSet unstorable() const;
+  [[nodiscard]] bool seeks_spots() const { return modules.front()->recipe().spots_on.has_value(); }
+
+  RunId run;
   RunSettings settings;
   Tuning tuning;
-  unsigned frames = 0;             // Between runs, fewer than a train has.
-  std::vector<Piece> constants;    // By module. With none, nothing is corrected or measured.
-  std::optional<Sensor> spots_on;  // If spots are sought: the chips whose edges are left out.
-
-  // The modules whose frames can be corrected and measured.
-  [[nodiscard]] ModuleSet calibrated() const;
-  // Those that the train must do without, because their photons cannot be counted.
-  [[nodiscard]] ModuleSet unstorable() const;
-  [[nodiscard]] Corrector corrector(unsigned module) const {
-    return {settings.shape,
-            module,
-            constants[module].bytes,
-            settings.processing,
-            settings.applied_conversion(),
-            tuning};
-  }
+  std::vector<Piece> constants;
+  std::vector<std::unique_ptr<const ModuleEncoder>> modules;
 };
 
-// What corrects, measures and encodes each module's frames. Making it reads every gain, so trains
-// that are built at the same time share it.
-class Corrections {
- public:
-  struct Module {
-    Corrector corrector;
-    std::optional<DifferenceMeter> meter;  // If frames need not be raw.
-    std::optional<SpotSearch> spots;
-    std::shared_ptr<ChunkEncoder> encoder = std::make_shared<ChunkEncoder>();
-  };
-
-  explicit Corrections(Recipe recipe);
-
-  [[nodiscard]] bool suit(const Recipe& other) const;
-  // Null if the recipe has no constants.
-  [[nodiscard]] const Module* of(unsigned module) const {
-    return modules_.empty() ? nullptr : &modules_[module];
-  }
-
- private:
-  Recipe recipe_;
-  std::vector<Module> modules_;
-};
-
-// Turns one train's fragments into pieces as their frames arrive, each module at its own pace, and
-// measures each frame while it is in cache.
+// One train's pieces, and what their summaries add up to.
 class Assembly {
  public:
-  // `corrected` is empty, or is filled with int16 (modules, frames, rows, cols).
-  // Without `corrections`, it makes its own.
-  explicit Assembly(Recipe recipe, Bytes corrected = {},
-                    std::shared_ptr<const Corrections> corrections = {});
+  // `corrected` is empty, or is to be filled with int16 (modules, frames, rows, cols).
+  Assembly(std::shared_ptr<const Recipe> recipe, TrainId train, unsigned frames,
+           Bytes corrected = {});
 
-  // Uses the codes of the other trains that share its corrections and have called this. They learn
-  // from each frame, so one thread must add all their frames.
-  void share_codes();
-  // Takes a fragment's next frame.
-  void add_frame(unsigned module, std::span<const std::byte> frame);
-  // Takes the module's frames as they are unpacked.
-  [[nodiscard]] FrameSink sink(unsigned module);
+  // Whether the module's frames must go through `redo`: they are not in the run's form, or were not
+  // measured as this train is, or stages wait for them. Counts cannot be redone.
+  [[nodiscard]] bool must_redo(const FragmentSummary& summary) const;
+  // Returns work for any thread, which gives the piece to `add`, or nothing if it cannot be had.
+  [[nodiscard]] std::function<std::optional<ModulePiece>()> redo(ModulePiece piece) const;
+  // False if the piece is not of the run's form and constants, and so must not be stored.
+  [[nodiscard]] bool add(ModulePiece piece);
+  // Does a front-end's work too, for frames that have come as they were read out.
+  void add_read_frames(unsigned module, std::span<const ReadFrame> frames);
 
-  [[nodiscard]] bool is_whole(unsigned module) const;
-  [[nodiscard]] const PieceWriter& piece(unsigned module) const { return modules_[module].writer; }
-  [[nodiscard]] const Recipe& recipe() const { return recipe_; }
+  [[nodiscard]] unsigned frames() const { return frames_; }
+  [[nodiscard]] const ModulePiece& piece(unsigned module) const { return pieces_[module]; }
+  [[nodiscard]] const std::shared_ptr<const Recipe>& recipe() const { return recipe_; }
+  [[nodiscard]] bool has_constants() const { return has_constants_; }
   // Leaves a raw train unmeasured, as if there had been no constants.
   void forget_constants();
-  // When the train was triggered, if not as its run's beat says.
+  // A module's corrected frames cannot be had.
+  void skip_stages() { corrected_ = {}; }
+  // No frame is thrown away by a tuning that has been replaced, or may have been.
+  void doubt_tuning() { is_in_doubt_ = true; }
   void set_time(WallTime triggered) { triggered_ = triggered; }
 
-  // What these modules, which are whole, show together.
+  // What these modules show together. It has no result if one was measured in another way.
   [[nodiscard]] LiveTrain measure(ModuleSet present) const;
   // A result that has only their clipped values, and the causes. This needs no constants.
   [[nodiscard]] TrainResult clipped(ModuleSet present) const;
-  [[nodiscard]] Selection& selection() { return selection_; }
-  // Drops the frames that `measure` called blank. Returns how many are left.
+  [[nodiscard]] std::vector<Spot> spots(ModuleSet present) const;
+  // Which frames are kept, if the run chooses. `live` is what `measure` gave.
+  [[nodiscard]] FrameResults decide(const LiveTrain& live) const;
+  // Drops the frames that were called blank. Returns how many are left.
   unsigned keep_chosen(ModuleSet present, const FrameResults& decided);
   Bytes take_corrected() { return std::exchange(corrected_, {}); }
 
  private:
-  struct Module {
-    PieceWriter writer;
-    const Corrector* corrector = nullptr;
-    const DifferenceMeter* meter = nullptr;
-    const SpotSearch* spots = nullptr;
-    bool calibrated = false;
-    unsigned frames = 0;
-    std::optional<std::uint16_t> cell;   // Of the next frame, if the detector named it.
-    GainMode mode;                       // Of the next frame.
-    std::vector<std::uint32_t> lit;      // By frame.
-    std::vector<std::uint64_t> adu;      // Likewise.
-    std::vector<std::uint64_t> regions;  // By frame, and then by each of the tuning's regions.
-    std::uint64_t clipped = 0;
-    std::uint64_t uncalibrated = 0;
-    std::uint64_t invalid = 0;
-    std::uint64_t clipped_for_stages = 0;
-    std::vector<std::pair<unsigned, unsigned>> doubtful_chips;  // Positions, and how many.
-    std::vector<unsigned> clipped_positions;
-
-    void add(const FrameSums& sums, std::size_t region_count);
-    void add_clipped(const FrameSums& sums);
-  };
-
-  void add_differences(unsigned module, std::span<const std::byte> differences);
-  void end_frame(unsigned module);
-  [[nodiscard]] Pulse next_pulse(unsigned module) const;
+  [[nodiscard]] bool is_in_tune(const FragmentSummary& summary) const;
+  [[nodiscard]] const std::vector<FrameSummary>& frames_of(unsigned module) const {
+    return pieces_[module].summary.frames;
+  }
+  [[nodiscard]] Bytes corrected_of(unsigned module) const;
   void add_up(ModuleSet measured, TrainResult& result) const;
 
-  Recipe recipe_;
-  Shape shape_;
-  WallTime triggered_ = recipe_.settings.beat.trigger_of(recipe_.train.train);
+  std::shared_ptr<const Recipe> recipe_;
+  TrainId train_;
+  unsigned frames_;  // Between runs, fewer than a train has.
+  WallTime triggered_{};
   Bytes corrected_;
-  std::shared_ptr<const Corrections> corrections_;
-  std::vector<std::uint16_t> photons_;  // Of one frame, if they are stored or searched.
-  std::vector<Module> modules_;
-  Selection selection_{recipe_.settings, recipe_.train.train, recipe_.frames};
+  bool has_constants_;
+  bool is_in_doubt_ = false;
+  std::vector<ModulePiece> pieces_;  // By module.
 };
 
 }  // namespace trainline

@@ -21,13 +21,6 @@ constexpr std::array kNotKept{Reason::overload,     Reason::not_read_out,
 constexpr std::array kNoBuilder{Reason::no_builder, Reason::builder_died,
                                 Reason::builders_unreachable};
 
-// What a front-end may have packed the module's frames against.
-PackingReference packing_reference(const Recipe& recipe, unsigned module) {
-  if (!recipe.settings.needs_constants()) return {};
-  const Piece& constants = recipe.constants.at(module);
-  return {constants.bytes, constants.info.digest.crc, recipe.settings.pulses};
-}
-
 // A front-end that has just started gives no stamp until it has seen the module's clock run.
 bool are_of_two_triggers(const FrameHeader& one, const FrameHeader& other) {
   return one.number != other.number || (one.stamp && other.stamp && one.stamp != other.stamp);
@@ -50,22 +43,18 @@ Attempt::Attempt(const Context& context, const Run& run, TrainId train, bool is_
       delivery_(std::make_shared<Delivery>(context.delivery, run.settings,
                                            PieceKey{range_, train, id_, {}})),
       asking_(ModuleSet::first(shape_.modules)) {
-  assembly_->share_codes();
   // Nothing could show that a sole module is back in step.
   if (shape_.modules > 1) out_since_.insert(run.out_of_step.begin(), run.out_of_step.end());
   // Frames that are made to order are of the train that they were made for.
   if (!run.settings.has_own_ids()) step_ = StepCheck{.good = asking_};
-  Shape sent = shape_;
-  sent.frames = run.settings.frames();
-  for (unsigned module = 0; module < shape_.modules; ++module) {
-    intakes_.push_back({std::make_shared<FragmentUnpacker>(
-        FragmentLabel{train_, module, sent}, packing_reference(assembly_->recipe(), module))});
-    if (is_copy && context.delivery.host.linked(frontend_node(module))) {
-      intakes_.back().assignment = Assignment::standby;
+  intakes_.resize(shape_.modules);
+  for (unsigned module = 0; is_copy && module < shape_.modules; ++module) {
+    if (context.delivery.host.linked(frontend_node(module))) {
+      intakes_[module].assignment = Assignment::standby;
     }
   }
   delivery_->hold_back(is_standby());
-  for (const unsigned module : assembly_->recipe().unstorable().members()) {
+  for (const unsigned module : assembly_->recipe()->unstorable().members()) {
     do_without(module, Reason::no_constants);
   }
 }
@@ -73,7 +62,10 @@ Attempt::Attempt(const Context& context, const Run& run, TrainId train, bool is_
 void Attempt::on_offer(unsigned module, const Offer& offer) {
   stopwatch_.offered_by(module);
   if (offer.pressed) pressed_.insert(module);
-  if (!asking_.contains(module) || offer.size <= intakes_[module].received) return;
+  if (!asking_.contains(module) || offer.summary.size == 0 || offer.summary.size >= offer.size ||
+      offer.size > IncomingFragment::most_bytes(shape_)) {
+    return;
+  }
   // After a restart, a front-end can offer a later trigger that had the same ID.
   if (const auto checked = evidence_.find(module);
       checked != evidence_.end() &&
@@ -82,12 +74,26 @@ void Attempt::on_offer(unsigned module, const Offer& offer) {
     advance();
     return;
   }
-  intakes_[module].size = offer.size;
+  // It can also offer the same frames, encoded anew. Storage would mix the two.
+  if (Intake& intake = intakes_[module]; intake.summary != offer.summary) {
+    if (intake.is_handed_on) return abandon(Reason::none);
+    intake.fragment.emplace(
+        IncomingFragment::Label{train_.train, module, shape_, assembly_->frames()},
+        offer.summary.size, offer.summary.crc, offer.size);
+    intake.summary = offer.summary;
+    intake.size = offer.size;
+    intake.received = 0;
+  }
   if (!step_) evidence_.insert_or_assign(module, offer.evidence);
   asking_.erase(module);
   pulling_.insert(module);
   if (phase_ != Phase::polling) pull(module);
   advance();
+}
+
+Bytes Attempt::landing(unsigned module, const FragmentData& data, std::size_t size) {
+  if (!context_.grants.expects(frontend_node(module), key(), data.offset, size)) return {};
+  return intakes_[module].fragment.value().landing(size);
 }
 
 void Attempt::on_data(unsigned module, const FragmentData& data, const Bytes& payload) {
@@ -96,46 +102,73 @@ void Attempt::on_data(unsigned module, const FragmentData& data, const Bytes& pa
   check(phase_ == Phase::pulling && pulling_.contains(module), "granted bytes are being pulled");
   if (data.pressed) pressed_.insert(module);
   Intake& intake = intakes_[module];
-  const std::uint32_t offset = intake.received;
-  intake.received += fresh.size();
   context_.meter.arrived(fresh.size(), intake.size, data.crowded);
   first_bytes_at_ = first_bytes_at_.value_or(now());
-  if (intake.received == intake.size) {
-    const Instant before = std::exchange(last_whole_at_, now());
-    const Duration long_wait =
-        std::max(ScheduleTimes::kMargin * (before - *first_bytes_at_), context_.times.takeover);
-    const bool lags =
-        !(whole_ | checking_).empty() && !delayed_.contains(module) && now() - before > long_wait;
-    laggard_ = lags ? std::optional(module) : std::nullopt;
-    stop_pulling(module);
-    checking_.insert(module);
+  IncomingFragment& fragment = intake.fragment.value();
+  const IncomingFragment::Progress progress = fragment.add(fresh);
+  intake.received = fragment.received();
+  switch (progress) {
+    case IncomingFragment::Progress::more:
+      hand_on_start(module);
+      break;
+    case IncomingFragment::Progress::whole:
+      on_last_bytes(module);
+      break;
+    case IncomingFragment::Progress::damaged:
+      ask_again(module);
+      break;
+    case IncomingFragment::Progress::unfit:
+      do_without(module, Reason::wrong_readout);
+      break;
   }
-  ++queued_;
-  context_.queue.push({assembly_, intake.unpacker, module, intake.size, offset, fresh});
   advance();
 }
 
-void Attempt::on_assembled(const FrameQueue::Entry& entry) {
-  using Progress = FragmentUnpacker::Progress;
-  if (entry.assembly != assembly_) return;
-  --queued_;
-  const unsigned module = entry.module;
-  if (!lacking_.contains(module)) {
-    const bool last = entry.progress == Progress::whole;
-    if (last) {
-      check(checking_.contains(module), "a fragment is whole only once all its bytes have arrived");
-      checking_.erase(module);
-      whole_.insert(module);
-      claimed_stage_.reset();
-    } else if (entry.progress == Progress::damaged) {
-      intakes_[module].received = entry.next_offset;
-      checking_.erase(module);
-      ask_again(module);
-      phase_ = Phase::pulling;
-    }
-    if (step_ && keeps_all_ && (last || !assembly_->is_whole(module))) hand_on(module, last);
+void Attempt::on_last_bytes(unsigned module) {
+  const Instant before = std::exchange(last_whole_at_, now());
+  const Duration long_wait = std::max(ScheduleTimes::kMargin * (before - first_bytes_at_.value()),
+                                      context_.times.takeover);
+  const bool lags =
+      !(whole_ | redoing_).empty() && !delayed_.contains(module) && now() - before > long_wait;
+  laggard_ = lags ? std::optional(module) : std::nullopt;
+  stop_pulling(module);
+  ModulePiece piece = std::exchange(intakes_[module].fragment, std::nullopt).value().take();
+  if (assembly_->must_redo(piece.summary)) return redo(std::move(piece));
+  assembly_->skip_stages();
+  on_piece(module, std::move(piece));
+}
+
+void Attempt::redo(ModulePiece piece) {
+  const unsigned module = piece.summary.module;
+  redoing_.insert(module);
+  const auto result = std::make_shared<std::optional<ModulePiece>>();
+  const std::weak_ptr<Assembly> wanted = assembly_;
+  context_.delivery.host.offload(
+      Host::Pool::encode,
+      [result, wanted, work = assembly_->redo(std::move(piece))] {
+        if (!wanted.expired()) *result = work();
+      },
+      [result, wanted, module, train = train_,
+       &context = context_](const std::exception_ptr& error) {
+        if (error) std::rethrow_exception(error);  // It has run out of memory.
+        if (wanted.expired()) return;
+        context.update(train, [&](Attempt& attempt) {
+          attempt.redoing_.erase(module);
+          attempt.on_piece(module, std::move(*result));
+          attempt.advance();
+        });
+      });
+}
+
+// A front-end whose catalog gives the run other constants has made a piece that is of no use.
+void Attempt::on_piece(unsigned module, std::optional<ModulePiece> piece) {
+  claimed_stage_.reset();
+  if (!piece || !assembly_->add(std::move(*piece))) {
+    phase_ = Phase::pulling;
+    return do_without(module, Reason::no_constants);
   }
-  advance();
+  whole_.insert(module);
+  if (step_ && keeps_all_) hand_on(module);
 }
 
 void Attempt::on_lack(unsigned module, const Lack& lack, bool is_new) {
@@ -188,7 +221,7 @@ void Attempt::on_assign(unsigned module, Assignment assignment) {
     return intakes_[held].assignment == Assignment::surplus;
   };
   if (most_assign(Assignment::surplus) &&
-      std::ranges::all_of((whole_ | checking_).members(), is_surplus)) {
+      std::ranges::all_of((whole_ | redoing_).members(), is_surplus)) {
     return abandon(Reason::none);
   }
   delivery_->hold_back(is_standby());
@@ -206,8 +239,10 @@ void Attempt::tend() {
   if (phase_ >= Phase::stored) return;
   const Config& config = context_.config;
   const ScheduleTimes& times = context_.times;
+  if (!redoing_.empty()) context_.compute.probe(Host::Pool::encode);
+  if (delivery_->is_making_parity()) context_.compute.probe(Host::Pool::compute);
   const bool computes =
-      queued_ > 0 || delivery_->is_making_parity() || (findings_ && findings_->pending);
+      !redoing_.empty() || delivery_->is_making_parity() || (findings_ && findings_->pending);
   if (computes || is_standby() || phase_ == Phase::processing) withheld_at_ = now();
   if (phase_ <= Phase::pulling) {
     for (const auto& [age, modules, reason] : limits()) {
@@ -274,7 +309,7 @@ void Attempt::release() {
   if (delivery_) delivery_->cancel_transfers();
   delivery_.reset();
   assembly_.reset();
-  for (Intake& intake : intakes_) intake.unpacker.reset();
+  for (Intake& intake : intakes_) intake.fragment.reset();
 }
 
 const Verdict* Attempt::proposal() const {
@@ -301,7 +336,7 @@ std::vector<Claim> Attempt::renew_claims(Duration finish, bool is_queued) {
                           .need = Claim::Need::pulling,
                           .copy = is_copy_,
                           .overloaded = most_are_pressed() && stragglers_.empty(),
-                          .whole = static_cast<std::uint8_t>((whole_ | checking_).size()),
+                          .whole = static_cast<std::uint8_t>((whole_ | redoing_).size()),
                           .coming = static_cast<std::uint8_t>((unsettled() - unheard).size()),
                           .finish = finish,
                           .lease = times.lease + rest,
@@ -349,7 +384,7 @@ bool Attempt::is_overdue() const {
 }
 
 std::optional<unsigned> Attempt::last_awaited() const {
-  if (unsettled().size() != 1 || (whole_ | checking_).empty()) return std::nullopt;
+  if (unsettled().size() != 1 || (whole_ | redoing_).empty()) return std::nullopt;
   return unsettled().members().front();
 }
 
@@ -449,7 +484,8 @@ void Attempt::check_step_of_modules() {
   if (evidence_.size() == 1 && lone_out_since_) {
     evidence_.begin()->second.out_since = lone_out_since_;
   }
-  StepCheck found = check_step(context_.config.detector, evidence_);
+  StepCheck found =
+      check_step(context_.config.detector, evidence_, assembly_->recipe()->settings.checked_by);
   if (found.is_after_jump) return give_back();
   const StepCheck& step = step_.emplace(std::move(found));
   FrameHeaders apart;
@@ -462,7 +498,7 @@ void Attempt::check_step_of_modules() {
   const bool is_sure = step.time_quality == TimeQuality::measured;
   delivery_->set_trigger(is_sure ? step.triggered_at : WallTime{}, apart);
   if (!keeps_all_) return;
-  for (const unsigned module : whole_.members()) hand_on(module, true);
+  for (const unsigned module : whole_.members()) hand_on(module);
 }
 
 // Its offer may be older than the finding, and no other module can show the slip again. A counter
@@ -477,9 +513,21 @@ void Attempt::recall_slip_of_lone_module() {
   }
 }
 
-void Attempt::hand_on(unsigned module, bool is_whole) {
-  const PieceWriter& piece = assembly_->piece(module);
-  delivery_->grow(module, piece.bytes(), piece.crc(), is_whole);
+void Attempt::hand_on_start(unsigned module) {
+  Intake& intake = intakes_[module];
+  const IncomingFragment& fragment = intake.fragment.value();
+  Bytes so_far = fragment.checked_bytes();
+  if (!step_ || !keeps_all_ || so_far.empty() ||
+      fragment.summary()->form != assembly_->recipe()->settings.processing) {
+    return;
+  }
+  intake.is_handed_on = true;
+  delivery_->grow(module, std::move(so_far), 0, false);
+}
+
+void Attempt::hand_on(unsigned module) {
+  const ModulePiece& piece = assembly_->piece(module);
+  delivery_->grow(module, piece.bytes, piece.crc, true);
 }
 
 // It waits for answers only if some front-end is short of room.
@@ -511,7 +559,7 @@ void Attempt::spare_laggard() {
 // A train should need no longer to leave than it did to enter, and parking gets its turn before the
 // whole train is handed on.
 void Attempt::advance_pulling() {
-  const ModuleSet held = whole_ | checking_;
+  const ModuleSet held = whole_ | redoing_;
   if (!unsettled().empty()) {
     // Full front-ends give an unmeasured builder one train at a time, and would shed the others
     // while it waits for a silent one.
@@ -541,16 +589,16 @@ void Attempt::advance_pulling() {
 
 // Which frames are hits is known only now, so pieces of hits cannot have been streamed.
 void Attempt::advance_processing() {
-  if (queued_ > 0 || is_standby() || (!lacking_.empty() && outbid())) return;
-  check(checking_.empty() && !whole_.empty(), "an empty frame queue has checked every fragment");
+  if (!redoing_.empty() || is_standby() || (!lacking_.empty() && outbid())) return;
+  check(!whole_.empty(), "a train that is stored has a module");
   phase_ = Phase::storing;
   if (!keeps_all_ && (disowned_ || !context_.hears_the_catalog())) {
-    assembly_->selection().doubt_tuning();
+    assembly_->doubt_tuning();
   }
   findings_ = context_.analyst.conclude(*assembly_, whole_ & step_.value().good);
   if (!keeps_all_) {
     delivery_->set_frames(assembly_->keep_chosen(whole_, findings_->decided));
-    for (const unsigned module : whole_.members()) hand_on(module, true);
+    for (const unsigned module : whole_.members()) hand_on(module);
   }
   delivery_->close(whole_);
 }
@@ -568,7 +616,8 @@ void Attempt::advance_storing() {
               .outcome = (lacking_ | out_of_step).empty() ? Outcome::complete : Outcome::partial,
               .reason = why_lacking_.reason(),
               .attempt = id_,
-              .frames = assembly_->piece(whole_.members().front()).frames(),
+              .frames = static_cast<std::uint32_t>(
+                  assembly_->piece(whole_.members().front()).index.chunks.size()),
               .pieces = std::vector<Digest>(shape_.modules),
               .result = disowned_ ? std::nullopt : findings_->result};
   verdict_.lost_packets = lost_packets_;
@@ -580,10 +629,10 @@ void Attempt::advance_storing() {
     verdict_.out_of_step[module] = evidence_.at(module).header;
   }
   for (const unsigned module : whole_.members()) {
-    const PieceWriter& piece = assembly_->piece(module);
-    verdict_.pieces[module] = {static_cast<std::uint32_t>(piece.bytes().size()), piece.crc()};
+    const ModulePiece& piece = assembly_->piece(module);
+    verdict_.pieces[module] = {static_cast<std::uint32_t>(piece.bytes.size()), piece.crc};
     const PieceKey key = verdict_.key(range_, module_part(module));
-    context_.recent.keep({{key, verdict_.pieces[module], verdict_.frames}, piece.bytes()});
+    context_.recent.keep({{key, verdict_.pieces[module], verdict_.frames}, piece.bytes});
   }
   release();
   phase_ = Phase::stored;

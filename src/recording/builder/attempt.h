@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "builder/analyst.h"
-#include "builder/frame_queue.h"
+#include "builder/compute_watch.h"
 #include "builder/frontend_watch.h"
 #include "builder/recent_pieces.h"
 #include "builder/saving_progress.h"
@@ -46,11 +46,13 @@ class Attempt {
     const SavingProgress& progress;
     Delivery::Context delivery;
     Analyst& analyst;
-    FrameQueue& queue;
+    ComputeWatch& compute;
     RecentPieces& recent;
     // Otherwise the tuning may have been replaced without this builder's knowledge.
     std::function<bool()> hears_the_catalog;
     const Catalog& catalog;
+    // Hands an event to the train's attempt, if it still has one.
+    std::function<void(TrainKey, const std::function<void(Attempt&)>&)> update;
   };
   enum class Phase : std::uint8_t {
     polling,  // No byte moves until the front-ends have said that they keep the train.
@@ -65,7 +67,8 @@ class Attempt {
 
   void on_offer(unsigned module, const Offer& offer);
   void on_data(unsigned module, const FragmentData& data, const Bytes& payload);
-  void on_assembled(const FrameQueue::Entry& entry);
+  // As Node::landing.
+  [[nodiscard]] Bytes landing(unsigned module, const FragmentData& data, std::size_t size);
   // `is_new`: the link to that front-end is younger than the train.
   void on_lack(unsigned module, const Lack& lack, bool is_new);
   void on_later(unsigned module) { delayed_.insert(module); }
@@ -129,11 +132,13 @@ class Attempt {
   [[nodiscard]] std::optional<unsigned> last_awaited() const;
 
  private:
-  // One module's packed fragment, as it arrives.
+  // One module's fragment, as it arrives.
   struct Intake {
-    std::shared_ptr<FragmentUnpacker> unpacker;  // Only the frame queue may call it.
+    std::optional<IncomingFragment> fragment;  // From its offer until it is whole.
+    Digest summary;
     std::uint32_t size = 0;
     std::uint32_t received = 0;
+    bool is_handed_on = false;                 // Storage may have some of its bytes.
     Assignment assignment = Assignment::lead;  // By its front-end.
   };
 
@@ -161,7 +166,11 @@ class Attempt {
   void advance();
   void check_step_of_modules();
   void recall_slip_of_lone_module();
-  void hand_on(unsigned module, bool is_whole);
+  void on_last_bytes(unsigned module);
+  void redo(ModulePiece piece);
+  void on_piece(unsigned module, std::optional<ModulePiece> piece);
+  void hand_on_start(unsigned module);
+  void hand_on(unsigned module);
   void advance_polling();
   void spare_laggard();
   void advance_pulling();
@@ -187,7 +196,6 @@ class Attempt {
   // known.
   std::optional<StepCheck> step_;
   std::shared_ptr<Assembly> assembly_;
-  unsigned queued_ = 0;  // Its entries in the frame queue.
   std::shared_ptr<Delivery> delivery_;
   std::shared_ptr<const Findings> findings_;  // From `storing` on.
   bool disowned_ = false;
@@ -195,7 +203,7 @@ class Attempt {
   // Each module is in one of these five.
   ModuleSet asking_;
   ModuleSet pulling_;
-  ModuleSet checking_;  // All its bytes have arrived, and the frame queue has yet to check some.
+  ModuleSet redoing_;  // It has arrived, and the builder is at work on it (Assembly::must_redo).
   ModuleSet whole_;
   ModuleSet lacking_;
 

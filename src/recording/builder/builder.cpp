@@ -76,7 +76,8 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                    }}),
       receiver_(host, config.network, 0),
       reader_(host, receiver_, config.hall.storage),
-      constants_(host, mirror_.catalog(), reader_, cache, config.detector.shape),
+      constants_(host, mirror_.catalog(), reader_, &cache, config.detector.shape,
+                 ModuleSet::first(config.detector.shape.modules)),
       desk_(host),
       recent_(host, config.hall.builder_memory_bytes / 4),
       analyst_(config, mirror_.catalog(), constants_, desk_, stages),
@@ -97,12 +98,6 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
       timer_(host, sender_, meter_, ScheduleTimes(config).lease),
       storage_(host, config, mirror_.catalog()),
       grants_(host, config.network),
-      queue_(host, {.assembled =
-                        [this](const FrameQueue::Entry& entry) {
-                          update(entry.assembly->recipe().train,
-                                 [&](Attempt& attempt) { attempt.on_assembled(entry); });
-                        },
-                    .has_room = [this] { grant(); }}),
       context_{config,
                ScheduleTimes(config),
                grants_,
@@ -111,10 +106,11 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                progress_,
                {host, timer_, storage_, log_, config},
                analyst_,
-               queue_,
+               compute_,
                recent_,
                [this] { return mirror_.in_contact(); },
-               mirror_.catalog()},
+               mirror_.catalog(),
+               [this](TrainKey train, const auto& event) { update(train, event); }},
       verdicts_(host, mirror_, config.detector.shape.modules) {}
 
 template <class Event>
@@ -135,7 +131,6 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
     if (!is_unprompted(message) || !meter_.is_pulling(from.index)) meter_.heard_from(from.index);
     from_frontend(from.index, message, payload);
     grant();
-    queue_.run();
   } else if (from.role == Role::storage) {
     storage_.heard_from(from.index);
     if (const auto* pull = std::get_if<PiecePull>(&message)) {
@@ -154,6 +149,14 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
     }
     if (desk_.wants_alignment()) host_.tick_within(kTick);
   }
+}
+
+Bytes Builder::landing(NodeId from, const Message& message, std::size_t size) {
+  const auto* data = std::get_if<FragmentData>(&message);
+  if (data == nullptr) return receiver_.landing(from, message, size);
+  if (from.role != Role::frontend || from.index >= modules()) return {};
+  Attempt* attempt = attempts_.change(data->train);
+  return attempt == nullptr ? Bytes{} : attempt->landing(from.index, *data, size);
 }
 
 void Builder::on_link(NodeId peer, bool up) {
@@ -204,8 +207,7 @@ Duration Builder::on_tick() {
   verdicts_.on_tick();
   tend_attempts();
   if (host_.now() - claimed_ >= context_.times.renewal) send_claims();
-  queue_.flush();
-  queue_.run();
+  if (mirror_.catalog().open_runs().empty()) analyst_.rest();
   if (open_trains() == 0 && host_.now() >= quoted_busy_until_ && constants_.is_done() &&
       !desk_.wants_alignment()) {
     admission_.on_rest();
@@ -251,8 +253,8 @@ void Builder::tell_of_free_memory() {
 
 void Builder::describe(nlohmann::json& status) {
   std::vector<std::string> warnings = analyst_.warnings();
-  const bool is_own_fault =
-      queue_.busy_for() > kStalledAfter || (stalled() && queue_.lag() > context_.times.takeover);
+  const bool is_own_fault = compute_.busy_for() > kStalledAfter ||
+                            (stalled() && compute_.lag() > context_.times.takeover);
   if (is_own_fault) {
     warnings.emplace_back("it is too slow at processing its trains");
   } else if (admission_.is_overworked()) {
@@ -526,7 +528,6 @@ void Builder::send_claims(std::optional<TrainKey> only) {
 }
 
 void Builder::grant() {
-  if (queue_.full()) return;
   grants_.grant([this](NodeId sender, const Grant<PullKey>& grant) {
     host_.send(sender, Pull{grant.key.train, grant.offset, grant.size});
   });

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "builder/admission.h"
-#include "builder/constants_loader.h"
 #include "builder/open_attempts.h"
 #include "builder/sampler.h"
+#include "protocol/constants/constants_loader.h"
 #include "protocol/mirror/catalog_mirror.h"
 #include "protocol/mirror/verdict_queue.h"
 
@@ -17,9 +17,9 @@ namespace trainline {
 // The node that gathers whole trains and stores them. Its Admission decides which of the
 // front-ends' offers it accepts. Each train that it accepts is an Attempt:
 //
-//   front-ends -> FrameQueue -> Assembly ->  Delivery  ->  VerdictQueue
-//                 unpacks       corrects,    sends to      proposes to the
-//                               compresses   storage       control nodes
+//   front-ends -> IncomingFragment -> Assembly  ->  Delivery  ->  VerdictQueue
+//                 checks              adds up,      sends to      proposes to the
+//                                     chooses       storage       control nodes
 //
 // See docs/architecture/builders.md.
 class Builder : public Node {
@@ -30,9 +30,7 @@ class Builder : public Node {
   void on_link(NodeId peer, bool up) override;
   Duration on_tick() override;
   void on_roster() override { analyst_.set_geometry(config_.geometry); }
-  Bytes landing(NodeId from, const Message& message, std::size_t size) override {
-    return receiver_.landing(from, message, size);
-  }
+  Bytes landing(NodeId from, const Message& message, std::size_t size) override;
   void set_draining(bool draining) override { admission_.set_draining(draining); }
   void describe(nlohmann::json& status) override;
 
@@ -83,7 +81,7 @@ class Builder : public Node {
   StorageTimer timer_;
   StorageView storage_;
   GrantScheduler<PullKey> grants_;
-  FrameQueue queue_;
+  ComputeWatch compute_{host_};
   SavingProgress progress_;
   Attempt::Context context_;
   OpenAttempts attempts_{config_};

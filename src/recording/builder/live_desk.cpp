@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "processing/calibration/constants.h"
+#include "processing/calibration/corrector.h"
 
 namespace trainline {
 namespace {
@@ -18,9 +19,10 @@ constexpr std::size_t kMostReplyBytes = 1 << 30;
 constexpr float kNoValue = std::numeric_limits<float>::quiet_NaN();
 
 // Turns a stored frame into what viewers see. It may change `stored`.
-void render_frame(const Recipe& recipe, unsigned module, const Chunk& chunk,
+void render_frame(const BuiltTrain& train, unsigned module, const Chunk& chunk,
                   std::span<std::uint16_t> stored, std::span<float> out) {
-  if (recipe.constants.empty()) {
+  const Recipe& recipe = *train.recipe;
+  if (!train.has_constants) {
     std::ranges::copy(stored.first(out.size()), out.begin());
     return;
   }
@@ -39,16 +41,16 @@ void render_frame(const Recipe& recipe, unsigned module, const Chunk& chunk,
     const auto offsets = offsets_in(settings.shape, constants).subspan(chunk.row() * stored.size());
     for (std::size_t i = 0; i < stored.size(); ++i) stored[i] += offsets[i];
   }
-  recipe.corrector(module).render(std::as_bytes(stored), chunk.row(), out, chunk.cell(),
-                                  chunk.mode);
+  recipe.modules[module]->corrector().render(std::as_bytes(stored), chunk.row(), out, chunk.cell(),
+                                             chunk.mode);
 }
 
 Bytes render(const BuiltTrain& train, std::span<const std::uint32_t> positions) {
-  const Shape& shape = train.recipe.settings.shape;
+  const Shape& shape = train.recipe->settings.shape;
   const std::size_t pixels = shape.frame_pixels();
   Bytes frames = Bytes::allocate(positions.size() * live_frame_bytes(shape));
   std::vector<std::uint16_t> stored(
-      shape.as_stored(train.recipe.settings.processing).frame_words());
+      shape.as_stored(train.recipe->settings.processing).frame_words());
   for (unsigned module = 0; module < shape.modules; ++module) {
     const Bytes& piece = train.pieces[module];
     const std::optional<PieceIndex> index = read_piece_index(piece.span(), piece.size());
@@ -58,7 +60,7 @@ Bytes render(const BuiltTrain& train, std::span<const std::uint32_t> positions) 
       const Chunk* chunk = index ? &index->chunks.at(positions[i]) : nullptr;
       if (chunk != nullptr &&
           decode_chunk(piece.span().subspan(chunk->offset, chunk->size), stored)) {
-        render_frame(train.recipe, module, *chunk, stored, out);
+        render_frame(train, module, *chunk, stored, out);
       } else {
         std::ranges::fill(out, kNoValue);
       }
@@ -68,7 +70,7 @@ Bytes render(const BuiltTrain& train, std::span<const std::uint32_t> positions) 
 }
 
 bool can_answer(const BuiltTrain& train, const FramesRequest& request) {
-  const Shape& shape = train.recipe.settings.shape;
+  const Shape& shape = train.recipe->settings.shape;
   return request.train == train.live.train && request.positions.size() <= most_live_frames(shape) &&
          live_frame_bytes(shape) <= kMostReplyBytes &&
          std::ranges::all_of(request.positions, [&](auto it) { return it < train.live.frames; });

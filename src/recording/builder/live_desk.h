@@ -11,7 +11,8 @@ namespace trainline {
 
 // An assembled train with all of its frames, as viewers may ask for them.
 struct BuiltTrain {
-  Recipe recipe;
+  std::shared_ptr<const Recipe> recipe;
+  bool has_constants = false;
   LiveTrain live;
   std::vector<Bytes> pieces;  // By module, and empty if it is missing.
   std::vector<Spot> spots;

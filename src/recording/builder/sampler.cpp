@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "processing/packing/packing.h"
+#include "base/crc.h"
 
 namespace trainline {
 namespace {
@@ -32,12 +32,17 @@ void Sampler::on_tick(const Catalog& catalog, const Beat& beat, bool wanted) {
 void Sampler::on_data(unsigned module, const PeekData& data, const Bytes& payload) {
   if (!assembly_ || data.train != last_ || !awaited_.contains(module)) return;
   awaited_.erase(module);
-  FragmentLabel label{{{}, data.train}, module, config_.detector.shape};
-  label.shape.frames = assembly_->recipe().frames;
+  const unsigned count = assembly_->frames();
+  const std::size_t size = config_.detector.shape.frame_bytes();
   if (data.pattern != pattern_) {
     other_pattern_ = data.pattern;
-  } else if (FragmentUnpacker(label).add(0, payload, payload.size(), assembly_->sink(module)) ==
-             FragmentUnpacker::Progress::whole) {
+  } else if (payload.size() == count * size && data.cells.size() == count &&
+             data.modes.size() == count && crc32c(payload.span()) == data.crc) {
+    std::vector<ReadFrame> frames;
+    for (unsigned at = 0; at < count; ++at) {
+      frames.push_back({payload.slice(at * size, size), data.cells[at], data.modes[at]});
+    }
+    assembly_->add_read_frames(module, frames);
     whole_.insert(module);
   }
   if (awaited_.empty()) finish();

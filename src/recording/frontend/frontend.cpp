@@ -19,15 +19,16 @@ Frontend::Frontend(Host& host, const Config& config, Feed feed)
               {.on_command = [this](const Command& command) { on_command(command); },
                .on_replaced =
                    [this] {
+                     if (mirror_.forked()) recipes_.constants().forget_all();
                      verdicts_.remove_out_of_tune();
                      forget_closed(CatalogChange::replaced);
                    },
                .report = [this](Report& report) { fill(report); }}),
-      references_(host, config, mirror_.catalog()),
+      recipes_(host, config, mirror_.catalog()),
       log_(host),
       buffer_(host, config, log_),
       digitizer_(host, config.detector, config.recovery.patience, std::move(feed),
-                 mirror_.catalog(), references_, buffer_,
+                 mirror_.catalog(), recipes_, buffer_,
                  [this](TrainKey train) { on_readout(train); }),
       dispatcher_(host, config, buffer_, log_) {}
 
@@ -37,7 +38,7 @@ void Frontend::on_message(NodeId from, const Message& message, const Bytes& payl
     digitizer_.on_beat(from.index, *beat);
   }
   if (mirror_.on_message(from, message, payload) || log_.on_message(from, message)) return;
-  if (from.role == Role::storage) references_.on_message(from, message, payload);
+  if (from.role == Role::storage) recipes_.on_message(from, message, payload);
   if (from.role != Role::builder || from.index >= config_.hall.builders) return;
   const unsigned builder = from.index;
   dispatcher_.heard_from(builder);
@@ -64,7 +65,7 @@ void Frontend::on_message(NodeId from, const Message& message, const Bytes& payl
 
 void Frontend::on_link(NodeId peer, bool up) {
   mirror_.on_link(peer, up);
-  references_.on_link(peer, up);
+  recipes_.on_link(peer, up);
   if (peer.role != Role::builder) return;
   dispatcher_.on_link(peer.index, up);
   host_.tick_within(kTick / 2);
@@ -80,7 +81,7 @@ Duration Frontend::on_tick() {
     let_go_of_stored();
     dispatcher_.on_tick(digitizer_.behind() || digitizer_.shedding(), mirror_.in_contact());
   }
-  return std::min({mirror_.rest(), until_tending(), until_trigger, references_.on_tick()});
+  return std::min({mirror_.rest(), until_tending(), until_trigger, recipes_.on_tick()});
 }
 
 Duration Frontend::until_tending() const { return std::max(dispatcher_.rest(), kTick); }
@@ -89,15 +90,19 @@ void Frontend::describe(nlohmann::json& status) {
   std::vector<std::string> warnings = digitizer_.warnings();
   if (overloaded())
     warnings.emplace_back("it cannot keep up with the beam, so trains are being shed");
+  const auto is_unclaimed = [this](TrainKey train) { return !buffer_.knows(train); };
+  const std::size_t open_trains = buffer_.all().size() + buffer_.anteroom().size() +
+                                  std::ranges::count_if(digitizer_.encoding(), is_unclaimed);
   status.update({{"ready", mirror_.is_ready()},
                  {"stalled", digitizer_.stalled()},
                  {"warnings", warnings},
                  {"slots", buffer_.room()},
                  {"free_slots", buffer_.free_slots()},
-                 {"open_trains", buffer_.all().size() + buffer_.anteroom().size()},
+                 {"open_trains", open_trains},
                  {"trains_read", digitizer_.trains_read()},
-                 {"packed_bytes", digitizer_.packed_bytes()},
-                 {"dark_run", raw(references_.newest_loaded())},
+                 {"packed_bytes", digitizer_.encoded_bytes()},
+                 {"unjudged_trains", digitizer_.unjudged_trains()},
+                 {"dark_run", raw(recipes_.constants().newest_loaded())},
                  {"bad_readouts", digitizer_.bad_readouts()},
                  {"overflows", buffer_.overflows()},
                  {"takeovers", dispatcher_.takeovers()},
@@ -214,7 +219,7 @@ void Frontend::on_readout(TrainKey train) {
 }
 
 void Frontend::on_command(const Command& command) {
-  references_.on_command(command);
+  recipes_.constants().on_command(command);
   if (const auto* decide = std::get_if<Decide>(&command)) {
     if (is_track(decide->run)) return;
     const TrainKey train{decide->run, decide->verdict.train};
@@ -261,6 +266,9 @@ void Frontend::fill(Report& report) {
       report.frontend.lost_packets[train] = lost_packets;
     }
   }
+  for (const TrainKey train : digitizer_.encoding()) {
+    add_train(report.trains, train.train, Reason::none);
+  }
   if (mirror_.in_contact()) verdicts_.report(report.trains);
   std::string previous;
   std::erase_if(report.frontend.details,
@@ -268,6 +276,7 @@ void Frontend::fill(Report& report) {
   report.frontend.complaint = digitizer_.complaint();
   report.frontend.sending = digitizer_.sending();
   report.frontend.progress = digitizer_.progress();
+  report.frontend.constants = recipes_.constants().newest_loaded();
   report.frontend.log_index = mirror_.catalog().index();
   report.frontend.read_through = digitizer_.read_through();
   report.overloaded = overloaded();

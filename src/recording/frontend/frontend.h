@@ -11,7 +11,7 @@ namespace trainline {
 // The node that reads out one module. It keeps each fragment until its train has a verdict, and
 // sends it to any builder that asks. So if one builder fails, another can build the same train.
 //
-//   source -> Digitizer -> FragmentBuffer -> builders
+//   source -> Digitizer -> EncodingQueue -> FragmentBuffer -> builders
 //
 // The Dispatcher decides which builder is offered each train. See docs/architecture/front-ends.md.
 class Frontend : public Node {
@@ -41,7 +41,7 @@ class Frontend : public Node {
   Host& host_;
   const Config& config_;
   CatalogMirror mirror_;
-  ReferenceLoader references_;
+  ModuleRecipes recipes_;
   TrainLog log_;
   FragmentBuffer buffer_;
   Digitizer digitizer_;

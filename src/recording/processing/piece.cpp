@@ -51,6 +51,12 @@ struct Extras {
   }
 };
 
+Extras extras_of(const PieceIndex& index) {
+  const auto has_exposure = [](const Chunk& it) { return it.mode.exposure != 0; };
+  return {!index.chunks.empty() && index.chunks.front().pulse.has_value(),
+          std::ranges::any_of(index.chunks, has_exposure), index.annex_bytes != 0};
+}
+
 std::size_t index_bytes(std::size_t chunks, Extras extras = {true, true}) {
   return chunks * extras.entry_bytes() + sizeof(Footer);
 }
@@ -157,8 +163,30 @@ Bytes piece_of_arrays(std::span<const std::span<const std::byte>> arrays) {
   return piece;
 }
 
-std::size_t PieceWriter::buffer_bytes(const Shape& shape) {
-  return max_piece_bytes(shape) + ChunkEncoder::slack_bytes(shape.frame_words());
+Bytes encode_index(const PieceIndex& index) {
+  const Extras extras = extras_of(index);
+  Bytes stored = Bytes::allocate(index_bytes(index.chunks.size(), extras));
+  write_index(index, extras, stored.span());
+  return stored;
+}
+
+Bytes cut_piece(const Bytes& piece, PieceIndex& index, std::span<const std::uint32_t> positions,
+                std::string_view annex) {
+  const std::vector<Chunk> all = std::exchange(index.chunks, {});
+  std::size_t end = 0;
+  for (const std::uint32_t position : positions) {
+    index.chunks.emplace_back(all.at(position)).offset = end;
+    end += all[position].size;
+  }
+  index.annex_bytes = annex.size();
+  const Extras extras = extras_of(index);
+  Bytes cut = Bytes::allocate(end + annex.size() + index_bytes(positions.size(), extras));
+  for (const Chunk& chunk : index.chunks) {
+    std::memcpy(cut.data() + chunk.offset, piece.data() + all[chunk.position].offset, chunk.size);
+  }
+  std::ranges::copy(std::as_bytes(std::span(annex)), cut.data() + end);
+  write_index(index, extras, cut.span().subspan(end + annex.size()));
+  return cut;
 }
 
 PieceWriter::PieceWriter(const Shape& shape, Bytes constants, std::uint32_t constants_crc,
@@ -166,59 +194,43 @@ PieceWriter::PieceWriter(const Shape& shape, Bytes constants, std::uint32_t cons
     : shape_(shape),
       constants_(std::move(constants)),
       pulses_(std::move(pulses)),
-      buffer_(Bytes::allocate(buffer_bytes(shape))),
+      buffer_(
+          Bytes::allocate(max_piece_bytes(shape) + ChunkEncoder::slack_bytes(shape.frame_words()))),
       index_{.constants_crc = constants_.empty() ? 0 : constants_crc} {
   check(max_piece_bytes(shape) <= std::numeric_limits<std::uint32_t>::max(),
         "a piece is under 4 GiB");
   index_.chunks.reserve(shape.frames);
 }
 
-void PieceWriter::add_frame(std::span<const std::byte> frame) { encode(frame, constants_); }
-
-void PieceWriter::encode(std::span<const std::byte> frame, const Bytes& constants) {
+void PieceWriter::add_frame(std::span<const std::byte> frame) {
   Chunk chunk{.offset = static_cast<std::uint32_t>(size_), .position = frames()};
   if (!pulses_.empty()) chunk.pulse = pulse_at(pulses_, chunk.position);
   check(!finished_ && std::max(chunk.position, chunk.row()) < shape_.frames,
         "a piece holds one train's frames");
   check(frame.size() == shape_.frame_bytes(), "a frame is whole");
   std::span<const std::uint16_t> offsets;
-  if (!constants.empty()) {
+  if (!constants_.empty()) {
     const std::size_t pixels = shape_.frame_words();
-    offsets = offsets_in(shape_, constants).subspan(chunk.row() * pixels, pixels);
+    offsets = offsets_in(shape_, constants_).subspan(chunk.row() * pixels, pixels);
   }
-  if (!encoder_) encoder_ = std::make_shared<ChunkEncoder>();
-  chunk.size = encoder_->encode(frame, offsets, buffer_.span().subspan(size_));
+  chunk.size = encoder_.encode(frame, offsets, buffer_.span().subspan(size_));
   index_.chunks.push_back(chunk);
   append(chunk.size);
 }
 
 void PieceWriter::finish() {
   check(!std::exchange(finished_, true), "a piece is finished once");
-  encoder_.reset();  // The next piece can use its codes' memory while that is in cache.
-  const auto has_exposure = [](const Chunk& it) { return it.mode.exposure != 0; };
-  const Extras extras{!pulses_.empty(), std::ranges::any_of(index_.chunks, has_exposure),
-                      index_.annex_bytes != 0};
+  const Extras extras = extras_of(index_);
   const auto stored = buffer_.span().subspan(size_, index_bytes(frames(), extras));
   write_index(index_, extras, stored);
   append(stored.size());
 }
 
 void PieceWriter::keep_only(std::span<const std::uint32_t> positions, std::string_view annex) {
-  check(std::exchange(finished_, false), "frames are chosen from a finished piece");
-  const std::vector<Chunk> all = std::exchange(index_.chunks, {});
-  std::size_t needed = index_bytes(positions.size()) + annex.size();
-  for (const std::uint32_t position : positions) needed += all.at(position).size;
-  const Bytes whole = std::exchange(buffer_, Bytes::allocate(needed));
-  size_ = crc_ = 0;
-  for (const std::uint32_t position : positions) {
-    const Chunk& chunk = all[position];
-    std::memcpy(buffer_.data() + size_, whole.data() + chunk.offset, chunk.size);
-    index_.chunks.emplace_back(chunk).offset = size_;
-    append(chunk.size);
-  }
-  std::ranges::copy(std::as_bytes(std::span(annex)), buffer_.data() + size_);
-  append(index_.annex_bytes = annex.size());
-  finish();
+  check(finished_, "frames are chosen from a finished piece");
+  buffer_ = cut_piece(buffer_, index_, positions, annex);
+  size_ = buffer_.size();
+  crc_ = crc32c(buffer_.span());
 }
 
 void PieceWriter::append(std::size_t size) {

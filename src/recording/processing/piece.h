@@ -1,9 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "base/bytes.h"
@@ -60,24 +60,24 @@ std::optional<std::size_t> unpadded_bytes(std::span<const std::byte> padded);
 // A source's piece, whose chunks are one train's arrays, as they are and in the source's order.
 Bytes piece_of_arrays(std::span<const std::span<const std::byte>> arrays);
 
-// Calibrates, compresses and checksums frames as they arrive.
+// The bytes that end a piece.
+Bytes encode_index(const PieceIndex& index);
+
+// A new piece of only the frames at these rising positions, from one that has every position.
+// `index` becomes the new piece's.
+Bytes cut_piece(const Bytes& piece, PieceIndex& index, std::span<const std::uint32_t> positions,
+                std::string_view annex = {});
+
+// Compresses and checksums one frame after another. A front-end uses module/module_encoder.h.
 class PieceWriter {
  public:
   // `constants` are the module's (see constants.h), or empty to keep the frames as they are given.
   PieceWriter(const Shape& shape, Bytes constants, std::uint32_t constants_crc, Pulses pulses = {});
 
-  // What each writer allocates.
-  static std::size_t buffer_bytes(const Shape& shape);
-
-  // Writers that one thread feeds with like frames can share their codes. A new code costs as much
-  // as a fifth of a frame.
-  void share(std::shared_ptr<ChunkEncoder> encoder) { encoder_ = std::move(encoder); }
   // The frames that it is given have already been corrected, with these constants.
   void record_constants(std::uint32_t crc) { index_.constants_crc = crc; }
   // Takes the train's next frame, at any alignment.
   void add_frame(std::span<const std::byte> frame);
-  // The same, for a frame from which the offsets have already been subtracted.
-  void add_differences(std::span<const std::byte> frame) { encode(frame, {}); }
   // The last frame came from this storage cell.
   void name_cell(std::uint16_t cell) { index_.chunks.back().named_cell = cell; }
   void name_mode(GainMode mode) { index_.chunks.back().mode = mode; }
@@ -93,13 +93,12 @@ class PieceWriter {
   [[nodiscard]] std::span<const Chunk> chunks() const { return index_.chunks; }
 
  private:
-  void encode(std::span<const std::byte> frame, const Bytes& constants);
   void append(std::size_t size);
 
   Shape shape_;
   Bytes constants_;
   Pulses pulses_;
-  std::shared_ptr<ChunkEncoder> encoder_;  // From the first frame until it is finished.
+  ChunkEncoder encoder_;
   Bytes buffer_;
   std::size_t size_ = 0;
   std::uint32_t crc_ = 0;

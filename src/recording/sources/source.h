@@ -59,9 +59,9 @@ class Intake {
   virtual std::optional<Slot> take_slot() = 0;
   virtual void give_back(Slot slot) = 0;
 
-  // The slot begins with `frames` frames of the train, from position `first_frame` on. They are
-  // packed before the call returns, unless earlier ones are missing. Slots may come in any order,
-  // and those of a few trains may be mixed. A train is delivered with its last missing frame.
+  // The slot begins with `frames` frames of the train, from position `first_frame` on. The call
+  // copies nothing. Slots may come in any order, and those of a few trains may be mixed. A train is
+  // delivered with its last missing frame.
   virtual void commit(Slot slot, TrainId train, unsigned first_frame, unsigned frames) = 0;
   // Fixes the run that the train belongs to. A train's first commit does so too.
   virtual void begin_train(TrainId train) = 0;

@@ -190,16 +190,18 @@ def test_the_detector_device_measures_between_runs(rig):
     assert hall.cli("get", DETECTOR, "intensity").ok().one()["value"] > 0
 
 
-def test_the_radial_profile_is_stored_for_each_train(rig, tmp_path):
+@pytest.mark.parametrize("processing", ["offset", "photons"])
+def test_the_radial_profile_is_stored_for_each_train(rig, tmp_path, processing):
+    """Stages get corrected ADU, also where the run stores counts."""
     hall = science.start(rig, RADIAL)
     constants = reference.calibrate(science.true_frames(hall, science.record(hall, 8, "--dark")))
-    run = science.record(hall, 10)
+    run = science.record(hall, 10, "--processing", processing)
     profiles = result(science.fetch(hall, run, tmp_path / "run"), "stages.radial.values")
 
     radius = np.hypot(*np.meshgrid(np.arange(96), np.arange(80) - 40, indexing="ij"))
     bins = (radius / ((radius.max() + 1) / 16)).astype(int)
     for profile, train in zip(profiles, science.true_frames(hall, run), strict=True):
-        photons = reference.correct(train, constants)[0] / ADU_PER_PHOTON
+        photons = reference.correct(train, constants, processing == "photons")[0] / ADU_PER_PHOTON
         expected = [np.nanmean(photons[:, :, bins == bin]) for bin in range(16)]
         np.testing.assert_allclose(profile, expected, rtol=1e-4, atol=1e-9)
 

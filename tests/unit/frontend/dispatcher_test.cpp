@@ -33,13 +33,13 @@ class DispatcherScript : public testing::Test, private Host {
  protected:
   static TrainKey key(unsigned train) { return {RunId{1}, TrainId{train}}; }
 
-  // A fragment that does not pack.
+  // A fragment that does not shrink.
   void read_out(unsigned train) {
     print(fmt::format("reads out train {}", train));
-    const std::vector<std::byte> bytes(config_.detector.shape.fragment_bytes());
-    PackedStream stream(bytes.size());
-    stream.append(bytes);
-    buffer.admit(key(train), std::move(stream), false);
+    const std::uint32_t size = config_.detector.shape.fragment_bytes();
+    EncodedFrames frame{
+        {Bytes::copy_of(std::string(size, 'x'))}, {{.size = size}}, {{.bytes = size}}};
+    buffer.admit(key(train), EncodedFragment({}, 0, {&frame, 1}), false);
     dispatcher.on_readout(key(train), buffer.expect(key(train)));
   }
 

@@ -66,7 +66,7 @@ class PacketHall {
   }
 
  private:
-  using PackedTrain = PackingIntake::PackedTrain;
+  using ReadTrain = FrameIntake::ReadTrain;
   static constexpr Duration kTick = 20ms;
   static constexpr Duration kPatience = 8s;
 
@@ -74,7 +74,7 @@ class PacketHall {
     Front(PacketHall& hall, unsigned module)
         : sorter(hall.detector_, module,
                  [&hall, module](const auto& it) { hall.take(module, it); }),
-          ids(hall.detector_, {[&hall, module](const PackedTrain& it, bool is_break) {
+          ids(hall.detector_, {[&hall, module](const ReadTrain& it, bool is_break) {
                                  if (is_break) hall.note_break(module);
                                  hall.offer(module, it);
                                },
@@ -106,12 +106,11 @@ class PacketHall {
       Tag& tag = front.frames[label.value()].emplace_back();
       std::memcpy(static_cast<void*>(&tag), frame.packets[0], sizeof tag);
     }
-    front.ids.add(
-        {.outcome = train.fault ? PackedTrain::Outcome::failed : PackedTrain::Outcome::whole,
-         .train = train.id,
-         .sighting = train.sighting,
-         .previous = label},
-        false, 1, now());
+    front.ids.add({.outcome = train.fault ? ReadTrain::Outcome::failed : ReadTrain::Outcome::whole,
+                   .train = train.id,
+                   .sighting = train.sighting,
+                   .previous = label},
+                  false, 1, now());
   }
 
   // Once all have other IDs, a new run may use the old ones again.
@@ -122,7 +121,7 @@ class PacketHall {
     decided_.clear();
   }
 
-  void offer(unsigned module, const PackedTrain& train) {
+  void offer(unsigned module, const ReadTrain& train) {
     Front& front = *frontends_[module];
     auto [evidence, triggered] = front.record.add(train.train, train.sighting);
     if (!train.previous || decided_.contains(train.train)) return;

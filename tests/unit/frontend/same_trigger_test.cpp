@@ -305,7 +305,7 @@ Duration time_error(Duration period, const std::function<Duration(int)>& trigger
   detector.beat.period = period;
   Duration worst{};
   int passed = 0;
-  HoldUps hold_ups(detector, [&](const HoldUps::PackedTrain& it, bool /*is_break*/) {
+  HoldUps hold_ups(detector, [&](const HoldUps::ReadTrain& it, bool /*is_break*/) {
     const Instant time = it.sighting.arrived - it.sighting.held_up;
     worst = std::max(worst, abs(time - Instant{triggered(passed++)}));
   });
@@ -325,7 +325,7 @@ TEST(TriggerTimes, WithNoTimestampsAPauseInAHoldUpMakesNoTimeEarlyThoughTriggers
   DetectorConfig detector;
   detector.beat.period = 20ms;
   int passed = 0;
-  HoldUps hold_ups(detector, [&](const HoldUps::PackedTrain& it, bool /*is_break*/) {
+  HoldUps hold_ups(detector, [&](const HoldUps::ReadTrain& it, bool /*is_break*/) {
     EXPECT_GE(it.sighting.arrived - it.sighting.held_up, Instant{triggered(passed)}) << passed;
     ++passed;
   });
@@ -345,7 +345,7 @@ TEST(TriggerTimes, WithNoTimestampsTriggersThatSpeedUpAsAHoldUpBeginsMakeNoTimeE
   const DetectorConfig detector{.beat = {.period = 20ms}};
   int passed = 0;
   int early = 0;
-  HoldUps hold_ups(detector, [&](const HoldUps::PackedTrain& it, bool /*is_break*/) {
+  HoldUps hold_ups(detector, [&](const HoldUps::ReadTrain& it, bool /*is_break*/) {
     if (it.sighting.arrived - it.sighting.held_up < Instant{triggered(passed++)}) ++early;
   });
   for (int trigger = 0; trigger < 200; ++trigger) {

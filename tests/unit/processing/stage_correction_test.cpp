@@ -7,7 +7,6 @@
 #include <random>
 
 #include "processing/calibration/constants.h"
-#include "processing/calibration/difference_meter.h"
 #include "processing/calibration/stage_renewal.h"
 
 namespace trainline {
@@ -191,7 +190,6 @@ TEST(BadCells, AreMaskedOnlyInTheirOwnFrames) {
   const Bytes constants = constants_with_bad_cells(shape);
   const Corrector corrector(shape, 0, constants, Processing::offset, {.common_mode = false}, {});
   const std::vector<std::uint16_t> frame(64, 5660);
-  const std::vector<std::int16_t> differences(64, 660);
   std::vector<std::uint16_t> photons(64);
   for (unsigned position = 0; position < shape.frames; ++position) {
     std::vector<std::uint32_t> mask(64);
@@ -201,9 +199,6 @@ TEST(BadCells, AreMaskedOnlyInTheirOwnFrames) {
     EXPECT_EQ(corrector.correct(std::as_bytes(std::span(frame)), position).lit, good);
     EXPECT_EQ(corrector.correct(std::as_bytes(std::span(frame)), position, {}, photons).lit, good);
     EXPECT_EQ(std::ranges::count(photons, 10), good);
-    const auto meter = DifferenceMeter::for_plan(corrector.plan());
-    const auto bad = bad_cells_in(shape, constants, position);
-    EXPECT_EQ(meter.value().measure(std::as_bytes(std::span(differences)), bad).lit, good);
   }
 }
 

@@ -15,9 +15,9 @@ from .machine import machine_meter
 from .step import Step
 from .tcp_links import Links, Tuning
 
-# How many times smaller than raw a fragment is: on its way to a builder, and to storage.
-_ORDINARY_RATIOS = (2.43, 2.30)
-_BRIGHT_RATIOS = (1.27, 1.27)
+# How many times smaller than its raw frames a piece is.
+_ORDINARY_RATIO = 2.30
+_BRIGHT_RATIO = 1.27
 _NODES_TO_SURVIVE_TWO = 10
 _RAMP_S = 3  # Of the hall's pattern, before its bytes count.
 
@@ -32,13 +32,13 @@ class _Sizes:
 
     @classmethod
     def of(cls, step: Step) -> "_Sizes":
-        packing, storing = _BRIGHT_RATIOS if step.options.bright else _ORDINARY_RATIOS
+        ratio = _BRIGHT_RATIO if step.options.bright else _ORDINARY_RATIO
         raw, modules = step.shape.fragment_bytes, step.shape.modules
         nodes = len(step.options.storage)
         losses = 2 if nodes >= _NODES_TO_SURVIVE_TWO else 1
         parity = losses * math.ceil(modules / max(1, nodes - losses))
-        fragment = raw if step.options.unpacked else round(raw / packing)
-        return cls(fragment, round(raw / storing), modules + parity)
+        piece = round(raw / ratio)
+        return cls(raw if step.options.unpacked else piece, piece, modules + parity)
 
 
 def measure_fan_in(step: Step) -> Iterator[Json]:

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/time.h"
-#include "builder/constants_cache.h"
+#include "protocol/constants/constants_cache.h"
 
 namespace trainline {
 

@@ -12,7 +12,7 @@ constexpr std::size_t kMostShedStretches = 4096;
 }  // namespace
 
 void Anteroom::add(TrainKey train, Entry entry) {
-  bytes_ += entry.stream.footprint();
+  bytes_ += entry.stream.size();
   entries_.emplace(train, std::move(entry));
   order_.set(train, Reason::none);
   greatest_ = std::max(greatest_, train.train);
@@ -21,7 +21,7 @@ void Anteroom::add(TrainKey train, Entry entry) {
 std::optional<Anteroom::Entry> Anteroom::take(TrainKey train) {
   if (!order_.erase(train)) return std::nullopt;
   const auto entry = entries_.extract(train);
-  bytes_ -= entry.mapped().stream.footprint();
+  bytes_ -= entry.mapped().stream.size();
   return std::move(entry.mapped());
 }
 

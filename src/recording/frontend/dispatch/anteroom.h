@@ -19,7 +19,7 @@ class Anteroom {
  public:
   struct Entry {
     Instant since;
-    PackedStream stream;
+    EncodedFragment stream;
     Evidence evidence;
   };
 

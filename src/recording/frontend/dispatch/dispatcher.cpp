@@ -767,7 +767,13 @@ void Dispatcher::send_offer(unsigned builder, TrainKey train, const Fragment& fr
   check(fragment.state == Fragment::State::present, "only a fragment that is present is offered");
   reach_.note_offer(builder, kind);
   host_.send(builder_node(builder),
-             Offer{train, kind, fragment.size(), longest_keep(), pressed_, fragment.evidence});
+             Offer{train,
+                   kind,
+                   fragment.size(),
+                   longest_keep(),
+                   pressed_,
+                   fragment.evidence,
+                   {fragment.stream.summary_bytes(), fragment.stream.summary_crc()}});
   tell_of_stored(builder, train, fragment);  // Before it has any byte of the fragment.
 }
 

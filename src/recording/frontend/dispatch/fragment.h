@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "processing/packing/packed_stream.h"
+#include "processing/module/fragment.h"
 #include "protocol/messages.h"
 
 namespace trainline {
@@ -66,9 +66,9 @@ enum class Plight : std::uint8_t {
 struct Fragment {
   enum class State : std::uint8_t { expected, present, gone };
   State state = State::expected;
-  Instant since;        // When it entered this state.
-  PackedStream stream;  // While it is present.
-  Evidence evidence;    // Likewise.
+  Instant since;           // When it entered this state.
+  EncodedFragment stream;  // While it is present.
+  Evidence evidence;       // Likewise.
   Reason why_gone = Reason::none;
   std::uint32_t lost_packets = 0;          // If that is why.
   std::string detail;                      // As in Verdict.

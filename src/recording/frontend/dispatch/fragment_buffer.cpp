@@ -15,12 +15,12 @@ FragmentBuffer::FragmentBuffer(Host& host, const Config& config, TrainLog& log)
       index_(config.detector.beat.step),
       anteroom_(config.detector.beat.step) {}
 
-bool FragmentBuffer::admit(TrainKey train, PackedStream stream, bool catching_up,
+bool FragmentBuffer::admit(TrainKey train, EncodedFragment stream, bool catching_up,
                            Evidence evidence) {
   Fragment* known = find(train);
   if (known != nullptr) vacate(train, *known);
   look_for_absence(catching_up);
-  footprint_ += (static_cast<double>(stream.footprint()) - footprint_) / 4;
+  footprint_ += (static_cast<double>(stream.size()) - footprint_) / 4;
   if (!make_room(train, stream, catching_up)) return true;
   load_ = load_ + stream;
   Anteroom::Entry entry{host_.now(), std::move(stream), std::move(evidence)};
@@ -44,7 +44,7 @@ void FragmentBuffer::look_for_absence(bool catching_up) {
 }
 
 // False if the new fragment is dropped instead.
-bool FragmentBuffer::make_room(TrainKey train, const PackedStream& stream, bool catching_up) {
+bool FragmentBuffer::make_room(TrainKey train, const EncodedFragment& stream, bool catching_up) {
   while (slots_for(load_ + stream) > room()) {
     // The reason counts only if that builder never gets the train saved.
     if (const std::optional<TrainKey> held = choose_held_victim()) {
@@ -139,14 +139,14 @@ std::optional<TrainKey> FragmentBuffer::or_older_in_anteroom(std::optional<Train
   return !train || (other && *other < *train) ? other : train;
 }
 
-// A fragment that does not pack is a little larger than a raw one, and still takes only one slot.
+// A fragment that does not shrink is a little larger than a raw one, and still takes only one slot.
 std::size_t FragmentBuffer::slots_for(Load load) const {
   return std::min(load.fragments, (load.bytes + slot_bytes_ - 1) / slot_bytes_);
 }
 
 Duration FragmentBuffer::time_to_fill(std::size_t slots) const {
-  const double packing = std::max(1.0, static_cast<double>(slot_bytes_) / footprint_);
-  return from_seconds(to_seconds(period()) * static_cast<double>(slots) * packing);
+  const double ratio = std::max(1.0, static_cast<double>(slot_bytes_) / footprint_);
+  return from_seconds(to_seconds(period()) * static_cast<double>(slots) * ratio);
 }
 
 // Trains that are saved out of turn leave their room to those that are late.
@@ -222,10 +222,9 @@ void FragmentBuffer::vacate(TrainKey train, Fragment& fragment) {
   unload(std::exchange(fragment.stream, {}));
 }
 
-void FragmentBuffer::unload(const PackedStream& stream) {
-  check(load_.fragments > 0 && load_.bytes >= stream.footprint(),
-        "the buffer counts what it holds");
-  load_ = {load_.fragments - 1, load_.bytes - stream.footprint()};
+void FragmentBuffer::unload(const EncodedFragment& stream) {
+  check(load_.fragments > 0 && load_.bytes >= stream.size(), "the buffer counts what it holds");
+  load_ = {load_.fragments - 1, load_.bytes - stream.size()};
 }
 
 }  // namespace trainline

@@ -29,7 +29,7 @@ class FragmentBuffer {
   // Keeps a new fragment, and drops old ones to make room. If an overload has already spent bytes
   // on the train of every old one, the new one is dropped instead. False if it waits in the
   // anteroom, and so needs no tending yet.
-  bool admit(TrainKey train, PackedStream stream, bool catching_up, Evidence evidence = {});
+  bool admit(TrainKey train, EncodedFragment stream, bool catching_up, Evidence evidence = {});
   // The fragments so far came all at once, because word of their run was late.
   void note_late_run() { late_until_ = host_.now(); }
   // Frees the fragment's bytes, and remembers why for those who ask.
@@ -64,7 +64,7 @@ class FragmentBuffer {
 
   [[nodiscard]] const IndexedMap<TrainKey, Fragment*>& present() { return present_; }
 
-  // How long there is room for a new fragment, if trains keep coming and pack as these have.
+  // How long there is room for a new fragment, if trains keep coming and shrink as these have.
   [[nodiscard]] Duration lifetime() const { return time_to_fill(size_.room()); }
   // The same if it had room for no more than `buffer_s` of raw frames.
   [[nodiscard]] Duration least_lifetime() const { return time_to_fill(size_.recent()); }
@@ -89,8 +89,8 @@ class FragmentBuffer {
     std::size_t fragments = 0;
     std::size_t bytes = 0;
 
-    Load operator+(const PackedStream& stream) const {
-      return {fragments + 1, bytes + stream.footprint()};
+    Load operator+(const EncodedFragment& stream) const {
+      return {fragments + 1, bytes + stream.size()};
     }
   };
 
@@ -103,12 +103,12 @@ class FragmentBuffer {
   [[nodiscard]] Reason why_unsaved(Instant since) const;
   [[nodiscard]] Reason why_refused(bool catching_up) const;
   void look_for_absence(bool catching_up);
-  bool make_room(TrainKey train, const PackedStream& stream, bool catching_up);
+  bool make_room(TrainKey train, const EncodedFragment& stream, bool catching_up);
   Fragment& add(TrainKey train);
   void place(TrainKey train, Fragment& fragment, Anteroom::Entry entry);
   void mark_gone(TrainKey train, Fragment& fragment, Reason reason);
   void vacate(TrainKey train, Fragment& fragment);
-  void unload(const PackedStream& stream);
+  void unload(const EncodedFragment& stream);
 
   Host& host_;
   TrainLog& log_;

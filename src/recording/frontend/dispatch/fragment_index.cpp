@@ -30,7 +30,7 @@ void FragmentIndex::update(TrainKey train, Fragment& fragment) {
   }
   const bool is_waiting = (sets >> raw(Group::waiting) & 1U) != 0;
   waiting_bytes_ -= listing.waiting_bytes;
-  listing.waiting_bytes = is_waiting ? fragment.stream.footprint() : 0;
+  listing.waiting_bytes = is_waiting ? fragment.stream.size() : 0;
   waiting_bytes_ += listing.waiting_bytes;
   list_claimants(train, fragment);
   if (listing.offered_to) --offers_.at(*listing.offered_to);

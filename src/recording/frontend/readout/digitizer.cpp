@@ -16,6 +16,9 @@ namespace {
 constexpr Duration kWarnFor = 60s;
 constexpr std::size_t kMostAbsent = 20'000;  // More than the coordinator decides at once.
 constexpr Duration kShortestPause = 50ms;
+// A train that has waited this part of the buffer's time for a core is left for its builder to
+// judge.
+constexpr int kBehindAfterPart = 4;
 
 // A module whose IDs run ahead may have had a builder ask for the train before its time.
 bool may_still_come(const Fragment& fragment) {
@@ -46,7 +49,7 @@ std::optional<ReadoutFault> misfit(const RunSettings& run, const Run* dark, unsi
 // Why a `photons` run has no count for any pixel of some of these cells, and whether that is so of
 // all of them.
 std::pair<std::string, bool> uncounted(const RunSettings& run, const Run* dark, unsigned module,
-                                       const PackingIntake::PackedTrain& train) {
+                                       const FrameIntake::ReadTrain& train) {
   if (run.processing != Processing::photons || dark == nullptr) return {};
   const std::vector<unsigned> cells = cells_in_use(run, train.pattern);
   const std::string why = why_counts_are_lost(*dark, module, train.mode, cells, 1);
@@ -80,13 +83,13 @@ TrainId last_saved(const Run& run, unsigned module) {
 }  // namespace
 
 Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Duration patience, Feed feed,
-                     const Catalog& catalog, const ReferenceLoader& references,
-                     FragmentBuffer& buffer, Finished finished)
+                     const Catalog& catalog, ModuleRecipes& recipes, FragmentBuffer& buffer,
+                     Finished finished)
     : host_(host),
       detector_(detector),
       patience_(patience),
       catalog_(catalog),
-      references_(references),
+      recipes_(recipes),
       buffer_(buffer),
       finished_(std::move(finished)),
       samples_(host, detector.shape),
@@ -97,8 +100,9 @@ Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Duration patien
                             note_fault(train, "gave an ID that is repeated or out of step");
                           }}),
       listening_since_(host.wall()),
-      intake_(detector, host.self().index,
-              [this, post = std::move(feed.post)] { post([this] { collect(); }); }),
+      encoding_(host, {.encoder_for = std::bind_front(&Digitizer::encoder_for, this),
+                       .encoded = std::bind_front(&Digitizer::on_encoded, this)}),
+      intake_(detector, [this, post = std::move(feed.post)] { post([this] { collect(); }); }),
       source_(std::move(feed.source)) {
   started_after_ = newest_train();
   source_->start(intake_, demand_);
@@ -113,6 +117,7 @@ Duration Digitizer::advance() {
   if (state.behind) behind_at_ = host_.now();
   collect();
   ids_.advance(host_.now());
+  encoding_.run();
   state_ = state;
   read_through_ = state.delivered_through.value_or(newest_delivered_);
   // The last train of a group may never come, and the intake does not announce the others.
@@ -153,11 +158,12 @@ void Digitizer::on_finding(const StepFinding& finding) {
 void Digitizer::on_claim(TrainKey train) {
   const auto found = waiting_.find(train.train);
   if (found != waiting_.end() && try_to_place(found->second, train.run)) waiting_.erase(found);
+  encoding_.run();
 }
 
 bool Digitizer::has_passed(TrainKey train) const {
   const auto found = shares_.find(train.run);
-  if (found == shares_.end()) return false;
+  if (found == shares_.end() || encoding().contains(train)) return false;
   if (std::ranges::count(demand_.windows, train.run, &Demand::Window::run) == 0) return true;
   if (!detector_.gives_train_ids()) return train.train <= read_through_;
 
@@ -227,7 +233,8 @@ std::vector<std::pair<TrainId, ReadoutFault>> Digitizer::absent_trains() {
     const TrainId last =
         std::min(run->last.value_or(kNoHorizon), std::max(so_far.through, run->newest_decided));
     const auto is_known = [&](TrainId train) {
-      return !run->contains(train) || run->has_verdict(train) || buffer_.knows({run->id, train});
+      return !run->contains(train) || run->has_verdict(train) || buffer_.knows({run->id, train}) ||
+             encoding().contains({run->id, train});
     };
     Share& share = shares_.at(id);
     std::erase_if(share.absent, is_known);
@@ -321,7 +328,6 @@ std::vector<std::string> Digitizer::warnings() {
 void Digitizer::state_demand() {
   std::erase_if(shares_, [&](const auto& it) { return !catalog_.open_runs().contains(it.first); });
   demand_.windows.clear();
-  std::vector<PackingIntake::Plan> plans;
   for (const RunId id : catalog_.open_runs()) {
     const Run& run = *catalog_.find(id);
     const auto [share, is_news] =
@@ -330,12 +336,9 @@ void Digitizer::state_demand() {
     if (is_news) greet(run);
     demand_.windows.push_back({id, run.first, run.last.value_or(TrainId{UINT64_MAX}),
                                run.settings.dark, run.settings.pulses});
-    plans.push_back({demand_.windows.back(), references_.for_run(run)});
-    plans.back().reference.pulses = run.settings.pulses;
   }
   // After a jump backwards two runs may have the same IDs, and they are then the newer run's.
-  std::ranges::reverse(plans);
-  intake_.set_plans(std::move(plans));
+  intake_.set_windows({demand_.windows.rbegin(), demand_.windows.rend()});
   demand_.samples = samples_.wanted();
   demand_.clock_correction = clock_.correction();
   demand_.hall_overloaded = host_.now() - overloaded_at_ < detector_.buffer;
@@ -402,10 +405,11 @@ bool Digitizer::is_on_beat(const Beat& beat, TrainId train, Instant triggered) c
 }
 
 void Digitizer::collect() {
-  for (PackedTrain& delivery : intake_.collect()) take(std::move(delivery));
+  for (ReadTrain& delivery : intake_.collect()) take(std::move(delivery));
+  encoding_.run();
 }
 
-void Digitizer::take(PackedTrain delivery) {
+void Digitizer::take(ReadTrain delivery) {
   if (!detector_.gives_train_ids()) {
     if (delivery.train > detector_.beat.train_at(clock_.now() + detector_.buffer)) {
       return note_fault(delivery.train, "gave an ID that lies in the future");
@@ -413,11 +417,11 @@ void Digitizer::take(PackedTrain delivery) {
     newest_delivered_ = std::max(newest_delivered_, delivery.train);
     return place_or_keep({host_.now(), std::move(delivery)});
   }
-  if (delivery.outcome == PackedTrain::Outcome::whole) {
+  if (delivery.outcome == ReadTrain::Outcome::whole) {
     std::tie(mode_, pattern_) = std::tie(delivery.mode, delivery.pattern);
     span_ = delivery.sighting.span;
   }
-  if (delivery.outcome == PackedTrain::Outcome::failed && !delivery.fault.cause.empty()) {
+  if (delivery.outcome == ReadTrain::Outcome::failed && !delivery.fault.cause.empty()) {
     warn(delivery.train, delivery.fault.cause);
   }
   clock_.relate(delivery.sighting.arrived_by_wall, delivery.sighting.arrived);
@@ -430,7 +434,7 @@ void Digitizer::take(PackedTrain delivery) {
 }
 
 // A source that does not count its trains may have missed some while this process was paused.
-bool Digitizer::is_after_interruption(const PackedTrain& delivery) {
+bool Digitizer::is_after_interruption(const ReadTrain& delivery) {
   const Arrival now{delivery.train, host_.wall(), host_.now()};
   const std::optional<Arrival> last = std::exchange(last_arrival_, now);
   const bool was_paused =
@@ -441,7 +445,7 @@ bool Digitizer::is_after_interruption(const PackedTrain& delivery) {
   return interrupted;
 }
 
-void Digitizer::on_believed(PackedTrain delivery, bool is_break) {
+void Digitizer::on_believed(ReadTrain delivery, bool is_break) {
   if (is_break) {
     waiting_.clear();
     placed_.clear();
@@ -469,11 +473,11 @@ void Digitizer::on_believed(PackedTrain delivery, bool is_break) {
 }
 
 void Digitizer::place_or_keep(Waiting waiting) {
-  const PackedTrain& delivery = waiting.train;
+  const ReadTrain& delivery = waiting.train;
   if (!delivery.run) answer_peeks(delivery);
   // A source that makes its frames can make them again.
   const bool is_worth_keeping = detector_.gives_train_ids() ||
-                                (!delivery.run && delivery.outcome == PackedTrain::Outcome::whole);
+                                (!delivery.run && delivery.outcome == ReadTrain::Outcome::whole);
   const TrainId train = delivery.train;
   if (try_to_place(waiting) || !is_worth_keeping) return;
   waiting_.insert_or_assign(train, std::move(waiting));
@@ -514,13 +518,13 @@ void Digitizer::take_back_cut_trains() {
   }
 }
 
-bool Digitizer::fits(const Demand::Window& window, const PackedTrain& delivery,
+bool Digitizer::fits(const Demand::Window& window, const ReadTrain& delivery,
                      bool is_asked_for) const {
   // Frames that were made for no run had the shutter open, and every pulse.
   if (!detector_.gives_train_ids()) {
     return delivery.run ? delivery.run == window.run
-                        : delivery.outcome == PackedTrain::Outcome::whole &&
-                              !window.shutter_closed && window.pulses.empty();
+                        : delivery.outcome == ReadTrain::Outcome::whole && !window.shutter_closed &&
+                              window.pulses.empty();
   }
   const Share& share = shares_.at(window.run);
   if (!share.left_after) return share.has_joined;
@@ -535,8 +539,13 @@ bool Digitizer::try_to_place(Waiting& waiting, std::optional<RunId> asking) {
   for (const Demand::Window& window : demand_.windows | std::views::reverse) {
     const Run* run = catalog_.find(window.run);
     if (run == nullptr || !run->contains(train) ||
-        !fits(window, waiting.train, asking == window.run) || !repack_for(*run, waiting.train)) {
+        !fits(window, waiting.train, asking == window.run)) {
       continue;
+    }
+    waiting.train.run = run->id;
+    if (const auto encoded = std::exchange(waiting.encoded, std::nullopt)) {
+      waiting.train.frames =
+          encoded->encoder->restore(train, waiting.train.pattern.frames, encoded->fragment);
     }
     Evidence evidence = waiting.entry.evidence;
     const Share& share = shares_.at(window.run);
@@ -553,25 +562,8 @@ bool Digitizer::try_to_place(Waiting& waiting, std::optional<RunId> asking) {
   return false;
 }
 
-// The run's builders have only its own offsets.
-bool Digitizer::repack_for(const Run& run, PackedTrain& delivery) const {
-  PackingReference& used = delivery.reference;
-  if (delivery.run != run.id && delivery.outcome == PackedTrain::Outcome::whole &&
-      !used.constants.empty() &&
-      (used.crc != references_.for_run(run).crc || used.pulses != run.settings.pulses)) {
-    FragmentLabel label{{{}, delivery.train}, host_.self().index, detector_.shape};
-    label.shape.frames = delivery.pattern.frames;
-    std::optional<PackedStream> stream = without_reference(delivery.stream, label, used);
-    if (!stream) return false;
-    delivery.stream = std::move(*stream);
-    used = {};
-  }
-  delivery.run = run.id;
-  return true;
-}
-
-void Digitizer::take_into_run(TrainKey train, PackedTrain delivery, const Evidence& evidence) {
-  using Outcome = PackedTrain::Outcome;
+void Digitizer::take_into_run(TrainKey train, ReadTrain delivery, const Evidence& evidence) {
+  using Outcome = ReadTrain::Outcome;
   if (const Run* run = catalog_.find(train.run);
       run != nullptr && delivery.outcome == Outcome::whole) {
     const Run* dark = catalog_.find(run->settings.dark_run);
@@ -591,25 +583,25 @@ void Digitizer::take_into_run(TrainKey train, PackedTrain delivery, const Eviden
     ++bad_readouts_;
     if (!detector_.gives_train_ids()) warn(train.train, delivery.fault.cause);
   }
-  if (const Fragment* known = buffer_.find(train); known != nullptr && !may_still_come(*known)) {
+  const bool is_encoding = encoding().contains(train);
+  if (const Fragment* known = buffer_.find(train);
+      is_encoding || (known != nullptr && !may_still_come(*known))) {
     // Builders may have begun on the first, or have been told that there is none.
-    if (delivery.outcome == Outcome::whole && known->state == Fragment::State::present) {
+    if (delivery.outcome == Outcome::whole &&
+        (is_encoding || known->state == Fragment::State::present)) {
       note_fault(train.train, "delivered frames twice");
     }
     return;
   }
-  if (delivery.outcome == Outcome::whole) {
-    ++trains_read_;
-    packed_bytes_ += delivery.stream.size();
-  }
+  if (delivery.outcome == Outcome::whole) ++trains_read_;
   if (!lacks(train)) return;
   if (delivery.outcome == Outcome::whole) {
-    const bool catching_up = host_.now() - behind_at_ < detector_.buffer / 2;
-    const bool needs_tending =
-        buffer_.admit(train, std::move(delivery.stream), catching_up, evidence);
-    if (catching_up && was_announced_too_late(train)) buffer_.note_late_run();
-    if (!needs_tending) return;
-  } else if (delivery.outcome == Outcome::failed) {
+    encoding_.add(train, std::move(delivery.frames), evidence);
+    const std::optional<TrainKey> shed = encoding_.shed_beyond(buffer_.slots() + 1);
+    if (!shed) return;
+    train = *shed;
+  }
+  if (delivery.outcome == Outcome::failed) {
     drop(train, delivery.fault);
   } else {
     buffer_.drop(train, Reason::overload);
@@ -617,23 +609,55 @@ void Digitizer::take_into_run(TrainKey train, PackedTrain delivery, const Eviden
   finished_(train);
 }
 
+std::shared_ptr<const ModuleEncoder> Digitizer::encoder_for(TrainKey train, Duration waited) {
+  if (catalog_.is_closed(train)) return nullptr;
+  auto encoder = recipes_.encoder_for(train, waited > detector_.buffer / kBehindAfterPart);
+  if (encoder && !encoder->recipe().judges) ++unjudged_trains_;
+  return encoder;
+}
+
+void Digitizer::on_encoded(TrainKey train, EncodingQueue::Encoded encoded,
+                           const Evidence& evidence) {
+  encoded_bytes_ += encoded.fragment.size();
+  if (encoded.encoder->recipe().form != Processing::photons) let_go_of_frames(train, encoded);
+  if (!lacks(train)) return;
+  const bool catching_up = host_.now() - behind_at_ < detector_.buffer / 2;
+  const bool needs_tending =
+      buffer_.admit(train, std::move(encoded.fragment), catching_up, evidence);
+  if (catching_up && was_announced_too_late(train)) buffer_.note_late_run();
+  if (needs_tending) finished_(train);
+}
+
+// Trains are encoded in the order in which they were placed, so the search is short.
+void Digitizer::let_go_of_frames(TrainKey train, const EncodingQueue::Encoded& encoded) {
+  for (Waiting& placed : placed_ | std::views::reverse) {
+    if (placed.encoded) return;
+    if (placed.train.train != train.train || placed.train.run != train.run) continue;
+    placed.train.frames = {};
+    placed.encoded = encoded;
+    return;
+  }
+}
+
 // It came before the word of its run, which had by then gone on for longer than the buffer lasts.
 bool Digitizer::was_announced_too_late(TrainKey train) const {
   const Run* run = catalog_.find(train.run);
-  const TrainId heard_after = shares_.at(train.run).heard_after;
-  return run != nullptr && train.train <= heard_after &&
+  const auto share = shares_.find(train.run);
+  if (run == nullptr || share == shares_.end()) return false;
+  const TrainId heard_after = share->second.heard_after;
+  return train.train <= heard_after &&
          (heard_after - run->first) / run->step() >= detector_.slots();
 }
 
-void Digitizer::answer_peeks(const PackedTrain& delivery) {
+void Digitizer::answer_peeks(const ReadTrain& delivery) {
   const bool is_full = delivery.pattern.frames == detector_.shape.frames;
-  samples_.answer(delivery.train, delivery.stream, is_full ? FramePattern{} : delivery.pattern);
+  samples_.answer(delivery.train, delivery.frames, is_full ? FramePattern{} : delivery.pattern);
 }
 
 bool Digitizer::lacks(TrainKey train) const {
   const Fragment* known = buffer_.find(train);
   return catalog_.open_runs().contains(train.run) && !catalog_.is_closed(train) &&
-         (known == nullptr || may_still_come(*known));
+         !encoding().contains(train) && (known == nullptr || may_still_come(*known));
 }
 
 void Digitizer::note_fault(TrainId train, std::string_view cause) {

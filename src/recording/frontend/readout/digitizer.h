@@ -8,10 +8,11 @@
 
 #include "catalog/catalog.h"
 #include "frontend/dispatch/fragment_buffer.h"
+#include "frontend/readout/encoding_queue.h"
+#include "frontend/readout/frame_intake.h"
 #include "frontend/readout/id_order.h"
 #include "frontend/readout/live_samples.h"
-#include "frontend/readout/packing_intake.h"
-#include "frontend/readout/reference_loader.h"
+#include "frontend/readout/module_recipes.h"
 #include "frontend/readout/step_record.h"
 #include "protocol/hall_clock.h"
 
@@ -25,15 +26,15 @@ struct Feed {
 };
 
 // Stands between the detector's source and the buffer. It tells the source which trains the open
-// runs want, checks those that it delivers, and buffers each under its run. It also knows why a
-// train did not come.
+// runs want, checks those that it delivers, has them encoded, and buffers each under its run. It
+// also knows why a train did not come.
 class Digitizer {
  public:
   // A train has been read out, or has failed to be.
   using Finished = std::function<void(TrainKey)>;
 
   Digitizer(Host& host, const DetectorConfig& detector, Duration patience, Feed feed,
-            const Catalog& catalog, const ReferenceLoader& references, FragmentBuffer& buffer,
+            const Catalog& catalog, ModuleRecipes& recipes, FragmentBuffer& buffer,
             Finished finished);
 
   // Returns the time until it is next needed.
@@ -46,7 +47,9 @@ class Digitizer {
 
   // Whether the train's moment has passed, so that it is either in the buffer or never will be.
   [[nodiscard]] bool has_passed(TrainKey train) const;
-  // Why such a train is not.
+  // They have been read out, and are on their way to the buffer.
+  [[nodiscard]] const std::set<TrainKey>& encoding() const { return encoding_.trains(); }
+  // Why a train that has passed is not in the buffer.
   [[nodiscard]] ReadoutFault why_absent(TrainKey train) const;
   // The trains that came while this front-end was up, but had yet to hear of their run.
   [[nodiscard]] std::vector<TrainSpan> unannounced() const;
@@ -72,20 +75,23 @@ class Digitizer {
   void note_overload() { overloaded_at_ = host_.now(); }
 
   [[nodiscard]] std::uint64_t trains_read() const { return trains_read_; }
-  [[nodiscard]] std::uint64_t packed_bytes() const { return packed_bytes_; }
+  [[nodiscard]] std::uint64_t encoded_bytes() const { return encoded_bytes_; }
+  [[nodiscard]] std::uint64_t unjudged_trains() const { return unjudged_trains_; }
   [[nodiscard]] std::uint64_t bad_readouts() const { return bad_readouts_; }
   [[nodiscard]] double source_cpu_seconds() const { return source_->cpu_seconds(); }
   // Sentences on what has lately gone wrong.
   [[nodiscard]] std::vector<std::string> warnings();
 
  private:
-  using PackedTrain = PackingIntake::PackedTrain;
+  using ReadTrain = FrameIntake::ReadTrain;
 
   // A train that no run has taken.
   struct Waiting {
     Instant since;
-    PackedTrain train;
+    ReadTrain train;
     StepRecord::Entry entry;
+    std::optional<EncodingQueue::Encoded>
+        encoded;  // In place of its frames, if it has lost no bit.
   };
 
   // How this module stands with an open run.
@@ -115,19 +121,21 @@ class Digitizer {
   [[nodiscard]] bool is_ours(const RunSettings& run) const;
   [[nodiscard]] TrainId newest_train() const;
   void collect();
-  void take(PackedTrain delivery);
-  bool is_after_interruption(const PackedTrain& delivery);
-  void on_believed(PackedTrain delivery, bool is_break);
+  void take(ReadTrain delivery);
+  bool is_after_interruption(const ReadTrain& delivery);
+  void on_believed(ReadTrain delivery, bool is_break);
   void place_or_keep(Waiting waiting);
   void sort_waiting();
   void take_back_cut_trains();
-  [[nodiscard]] bool fits(const Demand::Window& window, const PackedTrain& delivery,
+  [[nodiscard]] bool fits(const Demand::Window& window, const ReadTrain& delivery,
                           bool is_asked_for) const;
   bool try_to_place(Waiting& waiting, std::optional<RunId> asking = std::nullopt);
-  bool repack_for(const Run& run, PackedTrain& delivery) const;
-  void take_into_run(TrainKey train, PackedTrain delivery, const Evidence& evidence);
+  void take_into_run(TrainKey train, ReadTrain delivery, const Evidence& evidence);
+  std::shared_ptr<const ModuleEncoder> encoder_for(TrainKey train, Duration waited);
+  void on_encoded(TrainKey train, EncodingQueue::Encoded encoded, const Evidence& evidence);
+  void let_go_of_frames(TrainKey train, const EncodingQueue::Encoded& encoded);
   [[nodiscard]] bool was_announced_too_late(TrainKey train) const;
-  void answer_peeks(const PackedTrain& delivery);
+  void answer_peeks(const ReadTrain& delivery);
   [[nodiscard]] bool lacks(TrainKey train) const;
   void note_fault(TrainId train, std::string_view cause);
   void warn(TrainId train, std::string_view cause);
@@ -136,7 +144,7 @@ class Digitizer {
   const DetectorConfig& detector_;
   Duration patience_;
   const Catalog& catalog_;
-  const ReferenceLoader& references_;
+  ModuleRecipes& recipes_;
   FragmentBuffer& buffer_;
   Finished finished_;
   LiveSamples samples_;
@@ -180,11 +188,13 @@ class Digitizer {
   Instant behind_at_{};
   Instant overloaded_at_{};
   std::uint64_t trains_read_ = 0;
-  std::uint64_t packed_bytes_ = 0;  // Of the trains read.
+  std::uint64_t encoded_bytes_ = 0;
+  std::uint64_t unjudged_trains_ = 0;
   std::uint64_t bad_readouts_ = 0;
   std::string last_fault_;
   Instant last_fault_at_{};
-  PackingIntake intake_;
+  EncodingQueue encoding_;
+  FrameIntake intake_;
   std::unique_ptr<Source> source_;  // Last, so that it stops before what it uses is gone.
 };
 

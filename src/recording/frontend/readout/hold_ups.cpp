@@ -9,7 +9,7 @@ constexpr Duration kLongestWait = 250ms;
 
 }  // namespace
 
-void HoldUps::add(PackedTrain train, bool is_break, Instant now) {
+void HoldUps::add(ReadTrain train, bool is_break, Instant now) {
   if (const std::optional<Duration> stamp = train.sighting.header.stamp) {
     has_clock_ = stamp != std::exchange(last_stamp_, stamp);
   }
@@ -57,7 +57,7 @@ bool HoldUps::has_caught_up() const {
 void HoldUps::put_on_beat() {
   const Duration left = std::max(lateness(late_.back()), 0ns);
   const Duration pace = std::min(pace_.of_trains(), detector_.beat.period);
-  for (PackedTrain& it : late_) {
+  for (ReadTrain& it : late_) {
     const auto after =
         static_cast<Duration::rep>((late_.back().train - it.train) / detector_.beat.step);
     const Instant by_pace = late_.back().sighting.arrived - pace * after;
@@ -66,7 +66,7 @@ void HoldUps::put_on_beat() {
   }
 }
 
-Duration HoldUps::lateness(const PackedTrain& train) const {
+Duration HoldUps::lateness(const ReadTrain& train) const {
   const std::uint64_t trains = (train.train - passed_.value_or(train.train)) / detector_.beat.step;
   return train.sighting.arrived - passed_time_ -
          detector_.beat.period * static_cast<Duration::rep>(trains);
@@ -80,7 +80,7 @@ void HoldUps::release() {
   since_.clear();
 }
 
-void HoldUps::pass_on(PackedTrain train, bool is_break, bool is_counted, Instant since) {
+void HoldUps::pass_on(ReadTrain train, bool is_break, bool is_counted, Instant since) {
   passed_ = train.train;
   passed_time_ = train.sighting.arrived - train.sighting.held_up;
   pace_.hear(train.sighting);

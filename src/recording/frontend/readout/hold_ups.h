@@ -5,9 +5,9 @@
 #include <utility>
 #include <vector>
 
+#include "frontend/readout/frame_intake.h"
 #include "frontend/readout/lags.h"
 #include "frontend/readout/pace.h"
-#include "frontend/readout/packing_intake.h"
 
 namespace trainline {
 
@@ -15,23 +15,23 @@ namespace trainline {
 // here for a moment. If the next ones catch up with the old beat, all get their times from that.
 class HoldUps {
  public:
-  using PackedTrain = PackingIntake::PackedTrain;
-  using Sink = std::function<void(PackedTrain, bool is_break)>;
+  using ReadTrain = FrameIntake::ReadTrain;
+  using Sink = std::function<void(ReadTrain, bool is_break)>;
 
   HoldUps(const DetectorConfig& detector, Sink sink)
       : detector_(detector), lags_(detector, std::move(sink)) {}
 
   // The IDs rise, except at a break.
-  void add(PackedTrain train, bool is_break, Instant now);
+  void add(ReadTrain train, bool is_break, Instant now);
   void advance(Instant now);
 
  private:
-  [[nodiscard]] Duration lateness(const PackedTrain& train) const;
+  [[nodiscard]] Duration lateness(const ReadTrain& train) const;
   [[nodiscard]] Duration slack() const;
   [[nodiscard]] bool has_caught_up() const;
   void put_on_beat();
   void release();
-  void pass_on(PackedTrain train, bool is_break, bool is_counted, Instant since);
+  void pass_on(ReadTrain train, bool is_break, bool is_counted, Instant since);
 
   const DetectorConfig& detector_;
   Lags lags_;
@@ -40,7 +40,7 @@ class HoldUps {
   bool has_clock_ = false;
   std::optional<TrainId> passed_;  // The last train that was passed on,
   Instant passed_time_{};          // and its time.
-  std::vector<PackedTrain> late_;
+  std::vector<ReadTrain> late_;
   std::vector<Instant> since_;  // When each of those was added.
 };
 

@@ -17,7 +17,7 @@ IdOrder::IdOrder(const DetectorConfig& detector, Hooks hooks)
       absences_(detector.beat.step),
       rhythm_(detector.beat) {}
 
-void IdOrder::add(PackedTrain train, bool interrupted, std::uint32_t packets, Instant now) {
+void IdOrder::add(ReadTrain train, bool interrupted, std::uint32_t packets, Instant now) {
   packets_ = packets;
   const Absences::Heard heard{train.train, interrupted, train.sighting.lost_before,
                               train.sighting.follows_stop, train.sighting.follows_drops};

@@ -7,8 +7,8 @@
 #include <optional>
 
 #include "frontend/readout/absences.h"
+#include "frontend/readout/frame_intake.h"
 #include "frontend/readout/hold_ups.h"
-#include "frontend/readout/packing_intake.h"
 #include "frontend/readout/rhythm_check.h"
 
 namespace trainline {
@@ -21,21 +21,21 @@ namespace trainline {
 // that got the next ID, and the real one then follows.
 class IdOrder {
  public:
-  using PackedTrain = PackingIntake::PackedTrain;
+  using ReadTrain = FrameIntake::ReadTrain;
   struct Seen {
     TrainId id{};
     Sighting sighting;
   };
   struct Hooks {
     // `is_break`: the IDs have gone back, far ahead, or out of their step.
-    std::function<void(PackedTrain, bool is_break)> believed;
+    std::function<void(ReadTrain, bool is_break)> believed;
     std::function<void(TrainId)> discarded;
   };
 
   IdOrder(const DetectorConfig& detector, Hooks hooks);
 
   // `packets` is how many a train has.
-  void add(PackedTrain train, bool interrupted, std::uint32_t packets, Instant now);
+  void add(ReadTrain train, bool interrupted, std::uint32_t packets, Instant now);
   void advance(Instant now);
 
   // The train that will be believed unless the next one refutes it.
@@ -45,7 +45,7 @@ class IdOrder {
 
  private:
   struct Held {
-    PackedTrain train;
+    ReadTrain train;
     Absences::Heard heard;
     Instant since;
     bool is_hasty = false;  // Its ID is due, and its time is not.

@@ -11,7 +11,7 @@ constexpr Duration kUsualJitter = 1ms;
 
 }  // namespace
 
-void Lags::add(PackedTrain train, bool is_break, bool is_counted, Instant since) {
+void Lags::add(ReadTrain train, bool is_break, bool is_counted, Instant since) {
   const Instant arrived = arrival_of(train.sighting);
   if (!detector_.trust_frame_counter || detector_.shape.modules == 1 || !is_counted) {
     while (!late_.empty()) release_oldest();
@@ -49,7 +49,7 @@ Instant Lags::arrival_of(const Sighting& sighting) const {
   return sighting.arrived + pace_.lost_within(sighting);
 }
 
-Duration Lags::lateness(const PackedTrain& train) const {
+Duration Lags::lateness(const ReadTrain& train) const {
   const std::uint64_t trains = (train.train - passed_) / detector_.beat.step;
   return arrival_of(train.sighting) - due_ - pace_.of_trains() * static_cast<Duration::rep>(trains);
 }
@@ -154,7 +154,7 @@ void Lags::release_oldest() {
   for (Late& it : std::exchange(late_, {})) add(std::move(it.train), false, true, it.since);
 }
 
-void Lags::pass_on(PackedTrain train, Instant due, Instant since) {
+void Lags::pass_on(ReadTrain train, Instant due, Instant since) {
   Sighting& next = train.sighting;
   if (const Duration lost = pace_.lost_within(next); lost > 0ns && !next.is_catching_up) {
     next.made_up = next.made_up.value_or(0ns) - lost;
@@ -174,7 +174,7 @@ void Lags::pass_on(PackedTrain train, Instant due, Instant since) {
   last_ = Late{std::move(train), since};
 }
 
-void Lags::follow(const PackedTrain& train, Instant due) {
+void Lags::follow(const ReadTrain& train, Instant due) {
   pace_.hear(train.sighting);
   passed_ = train.train;
   due_ = due;

@@ -6,8 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "frontend/readout/frame_intake.h"
 #include "frontend/readout/pace.h"
-#include "frontend/readout/packing_intake.h"
 
 namespace trainline {
 
@@ -19,25 +19,25 @@ namespace trainline {
 // So every train also waits to see whether the next comes early.
 class Lags {
  public:
-  using PackedTrain = PackingIntake::PackedTrain;
-  using Sink = std::function<void(PackedTrain, bool is_break)>;
+  using ReadTrain = FrameIntake::ReadTrain;
+  using Sink = std::function<void(ReadTrain, bool is_break)>;
 
   Lags(const DetectorConfig& detector, Sink sink) : detector_(detector), sink_(std::move(sink)) {}
 
   // `is_counted`: it has no clock, and its ID is the one that the counter gives it after the train
   // before. The front-end has had it `since` then.
-  void add(PackedTrain train, bool is_break, bool is_counted, Instant since);
+  void add(ReadTrain train, bool is_break, bool is_counted, Instant since);
   void advance(Instant now);
 
  private:
   struct Late {
-    PackedTrain train;
+    ReadTrain train;
     Instant since;
     Duration by{};
   };
 
   [[nodiscard]] Instant arrival_of(const Sighting& sighting) const;
-  [[nodiscard]] Duration lateness(const PackedTrain& train) const;
+  [[nodiscard]] Duration lateness(const ReadTrain& train) const;
   [[nodiscard]] Duration half_a_trigger() const;
   [[nodiscard]] Duration slack() const;
   [[nodiscard]] Duration jitter() const;
@@ -49,8 +49,8 @@ class Lags {
   [[nodiscard]] std::vector<Duration> made_up_by(std::span<const Late> trains,
                                                  Duration lasting) const;
   void release_oldest();
-  void pass_on(PackedTrain train, Instant due, Instant since);
-  void follow(const PackedTrain& train, Instant due);
+  void pass_on(ReadTrain train, Instant due, Instant since);
+  void follow(const ReadTrain& train, Instant due);
   void release_last();
 
   const DetectorConfig& detector_;

@@ -1,6 +1,8 @@
 #include "frontend/readout/live_samples.h"
 
-#include "processing/packing/packing.h"
+#include <algorithm>
+
+#include "base/crc.h"
 
 namespace trainline {
 namespace {
@@ -18,11 +20,22 @@ void LiveSamples::add(NodeId builder, const Peek& peek) {
   requests_.push_back({builder, peek});
 }
 
-void LiveSamples::answer(TrainId train, const PackedStream& stream, const FramePattern& pattern) {
+void LiveSamples::answer(TrainId train, std::span<const ReadFrame> frames,
+                         const FramePattern& pattern) {
   std::erase_if(requests_, [&](const Request& request) {
     if (request.peek.train != train) return false;
-    host_.send(request.builder, PeekData{train, pattern},
-               first_frames_of(stream, request.peek.frames));
+    const std::span wanted =
+        frames.first(request.peek.frames <= frames.size() ? request.peek.frames : 0);
+    PeekData data{train, pattern};
+    const Bytes payload = Bytes::allocate(wanted.size() * shape_.frame_bytes());
+    std::byte* next = payload.data();
+    for (const ReadFrame& frame : wanted) {
+      next = std::ranges::copy(frame.words.span(), next).out;
+      data.cells.push_back(frame.cell);
+      data.modes.push_back(frame.mode);
+    }
+    data.crc = crc32c(payload.span());
+    host_.send(request.builder, data, payload);
     return true;
   });
 }

@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "processing/packing/packed_stream.h"
+#include "processing/module/module_encoder.h"
 #include "protocol/node.h"
 #include "sources/source.h"
 
@@ -17,8 +17,8 @@ class LiveSamples {
 
   void add(NodeId builder, const Peek& peek);
   void refuse(NodeId builder, const Peek& peek) { host_.send(builder, PeekData{peek.train}); }
-  // `stream` must be packed without offsets. It may end early.
-  void answer(TrainId train, const PackedStream& stream, const FramePattern& pattern);
+  // The train's frames may end early.
+  void answer(TrainId train, std::span<const ReadFrame> frames, const FramePattern& pattern);
 
   // Oldest first.
   [[nodiscard]] std::vector<Demand::Sample> wanted() const;

@@ -1,4 +1,4 @@
-#include "builder/constants_loader.h"
+#include "protocol/constants/constants_loader.h"
 
 #include <algorithm>
 #include <ranges>
@@ -38,20 +38,19 @@ bool ConstantsLoader::is_done() const {
 
 const std::vector<Piece>* ConstantsLoader::find(RunId dark_run) const {
   const auto found = sets_.find(dark_run);
-  return found != sets_.end() && found->second.loaded.size() == shape_.modules
-             ? &found->second.modules
-             : nullptr;
+  return found != sets_.end() && found->second.loaded == modules_ ? &found->second.modules
+                                                                  : nullptr;
 }
 
 void ConstantsLoader::load_next() {
   if (host_.now() < resume_at_) return;
   for (auto& [id, set] : sets_) {
     const Run* dark = catalog_.find(id);
-    if (set.loaded.size() == shape_.modules || dark == nullptr || !dark->has_constants()) continue;
+    if (set.loaded == modules_ || dark == nullptr || !dark->has_constants()) continue;
     const StorageSet nodes = dark->placement(RangeKey::kConstants)->nodes;
     for (unsigned tried = 0; tried < shape_.modules && loading_ < kAtOnce; ++tried) {
       const unsigned module = turn_++ % shape_.modules;
-      if ((set.loaded | set.loading).contains(module)) continue;
+      if (!(modules_ - set.loaded - set.loading).contains(module)) continue;
       set.loading.insert(module);
       ++loading_;
       load({constants_key(id, module), dark->constants[module].digest},
@@ -62,6 +61,7 @@ void ConstantsLoader::load_next() {
 
 // The cache is used from the source pool, which a builder has no other work for.
 void ConstantsLoader::load(const PieceInfo& wanted, StorageSet holders) {
+  if (cache_ == nullptr) return fetch(wanted, holders);
   struct Lookup {
     std::optional<Bytes> bytes;
     bool must_fetch = false;
@@ -69,7 +69,7 @@ void ConstantsLoader::load(const PieceInfo& wanted, StorageSet holders) {
   const auto lookup = std::make_shared<Lookup>();
   host_.offload(
       Host::Pool::source,
-      [lookup, wanted, cache = &cache_] {
+      [lookup, wanted, cache = cache_] {
         lookup->bytes = cache->find(wanted.key, wanted.digest);
         lookup->must_fetch = !lookup->bytes && cache->volunteer(wanted.key, wanted.digest);
       },
@@ -84,15 +84,13 @@ void ConstantsLoader::load(const PieceInfo& wanted, StorageSet holders) {
 
 void ConstantsLoader::fetch(const PieceInfo& wanted, StorageSet holders) {
   reader_.copy(wanted.key, wanted.digest, holders, [=, this](std::optional<Piece> fetched) {
-    if (!fetched) {
-      finish(wanted, std::nullopt);
-      return;
-    }
+    if (!fetched) return finish(wanted, std::nullopt);
+    if (cache_ == nullptr) return finish(wanted, fetched->bytes);
     // If the cache cannot take them, as on a full disk, this builder keeps its own copy.
     const auto piece = std::make_shared<Piece>(std::move(*fetched));
     host_.offload(
         Host::Pool::source,
-        [piece, cache = &cache_] {
+        [piece, cache = cache_] {
           cache->put(*piece);
           piece->bytes = cache->find(piece->info.key, piece->info.digest).value_or(piece->bytes);
         },

@@ -3,8 +3,8 @@
 #include <map>
 #include <vector>
 
-#include "builder/constants_cache.h"
 #include "catalog/catalog.h"
+#include "protocol/constants/constants_cache.h"
 #include "protocol/mirror/dark_in_use.h"
 #include "protocol/survey/range_reader.h"
 
@@ -13,9 +13,15 @@ namespace trainline {
 // Keeps loaded the constants of the dark run in use, and of every run that is still open.
 class ConstantsLoader {
  public:
-  ConstantsLoader(Host& host, const Catalog& catalog, RangeReader& reader, ConstantsCache& cache,
-                  const Shape& shape)
-      : host_(host), catalog_(catalog), reader_(reader), cache_(cache), shape_(shape) {}
+  // It loads only those of `modules`. `cache` may be null.
+  ConstantsLoader(Host& host, const Catalog& catalog, RangeReader& reader, ConstantsCache* cache,
+                  const Shape& shape, ModuleSet modules)
+      : host_(host),
+        catalog_(catalog),
+        reader_(reader),
+        cache_(cache),
+        shape_(shape),
+        modules_(modules) {}
 
   // `also` is one more dark run that is wanted.
   void on_tick(RunId also = {});
@@ -44,8 +50,9 @@ class ConstantsLoader {
   Host& host_;
   const Catalog& catalog_;
   RangeReader& reader_;
-  ConstantsCache& cache_;
+  ConstantsCache* cache_;
   Shape shape_;
+  ModuleSet modules_;
   DarkInUse choice_{catalog_, shape_};
   std::map<RunId, Set> sets_;
   RunId in_use_{};

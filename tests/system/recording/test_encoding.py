@@ -1,4 +1,4 @@
-"""Front-ends pack frames without loss, and as far as the frames allow."""
+"""Front-ends send frames as they are stored, which is as small as the frames allow."""
 
 import expect
 import pytest
@@ -16,7 +16,7 @@ def await_offsets(hall, dark):
     wait_for("the offsets", lambda: hall.cli.status()["frontend-0"].get("dark_run") == dark.run)
 
 
-def packing_ratio(hall, *options):
+def ratio_sent(hall, *options):
     before = hall.cli.status()["frontend-0"]
     expect.flawless(hall, hall.record("--trains", 8, *options))
     after = hall.cli.status()["frontend-0"]
@@ -24,19 +24,18 @@ def packing_ratio(hall, *options):
     return trains * hall.spec.shape.fragment_bytes / packed
 
 
-@pytest.mark.parametrize(("scene", "ratio"), [("sparse", 2.4), ("bright", 1.27), ("noise", 0.999)])
-def test_each_scene_packs_as_stated_and_is_stored_bit_for_bit(rig, scene, ratio):
+@pytest.mark.parametrize(("scene", "ratio"), [("sparse", 2.3), ("bright", 1.24), ("noise", 0.999)])
+def test_each_scene_shrinks_as_stated_and_is_stored_bit_for_bit(rig, scene, ratio):
     hall = hall_showing(rig, scene)
     await_offsets(hall, hall.take_dark(trains=12))
-    assert packing_ratio(hall) == pytest.approx(ratio, rel=0.1 if scene == "sparse" else 0.02)
+    assert ratio_sent(hall) == pytest.approx(ratio, rel=0.1 if scene == "sparse" else 0.02)
 
 
-def test_raw_runs_pack_without_offsets_and_a_restarted_front_end_fetches_them_again(rig):
+def test_a_restarted_front_end_fetches_its_constants_again(rig):
     hall = hall_showing(rig, "sparse")
-    assert packing_ratio(hall) > 1.5
     dark = hall.take_dark(trains=12)
-    assert packing_ratio(hall, "--processing", "raw") > 1.5
     faults.kill(hall, "frontend-0")
     hall.revive("frontend-0")
     await_offsets(hall, dark)
-    assert packing_ratio(hall) > 2.1
+    assert ratio_sent(hall) > 2.1
+    assert hall.cli.status()["frontend-0"]["unjudged_trains"] == 0

@@ -6,7 +6,7 @@
 
 namespace trainline {
 
-// Constants that the builders on one host share, so that the host loads and maps them once.
+// Constants that the processes on one host share, so that the host loads and maps them once.
 // Calls may block, and come from one thread at a time.
 class ConstantsCache {
  public:

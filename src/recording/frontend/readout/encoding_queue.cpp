@@ -1,0 +1,98 @@
+#include "frontend/readout/encoding_queue.h"
+
+#include <algorithm>
+
+namespace trainline {
+namespace {
+
+// A job pays for a wake-up and for new Huffman codes, and takes a few milliseconds.
+constexpr std::size_t kMostBytesInJob = 8 << 20;
+constexpr std::size_t kMostFramesInJob = 128;
+
+}  // namespace
+
+void EncodingQueue::add(TrainKey train, std::vector<ReadFrame> frames, Evidence evidence) {
+  check(!frames.empty() && keys_.insert(train).second, "a train has frames, and is encoded once");
+  waiting_.push_back(
+      std::make_shared<Train>(Train{train, std::move(frames), std::move(evidence), host_.now()}));
+}
+
+std::optional<TrainKey> EncodingQueue::shed_beyond(std::size_t most) {
+  if (waiting_.size() <= most) return std::nullopt;
+  const TrainKey oldest = waiting_.front()->key;
+  waiting_.pop_front();
+  keys_.erase(oldest);
+  return oldest;
+}
+
+void EncodingQueue::run() {
+  while (jobs_ < Host::kMostEncoders) {
+    const std::shared_ptr<Job> job = next_job();
+    if (!job) return;
+    ++jobs_;
+    host_.offload(
+        Host::Pool::encode,
+        [job, encoder = job->places.front().first->encoder] {
+          job->results = encoder->encode(job->stretches);
+        },
+        [this, job](const std::exception_ptr& error) {
+          if (error) std::rethrow_exception(error);  // It has run out of memory.
+          --jobs_;
+          finish(*job);
+          run();
+        });
+  }
+}
+
+// The oldest with frames that are in no job.
+std::shared_ptr<EncodingQueue::Train> EncodingQueue::next_train() {
+  while (begun_.empty() || begun_.back()->frames_begun == begun_.back()->frames.size()) {
+    if (waiting_.empty()) return nullptr;
+    const std::shared_ptr<Train> train = std::move(waiting_.front());
+    waiting_.pop_front();
+    train->encoder = hooks_.encoder_for(train->key, host_.now() - train->since);
+    if (train->encoder) {
+      begun_.push_back(train);
+    } else {
+      keys_.erase(train->key);
+    }
+  }
+  return begun_.back();
+}
+
+std::shared_ptr<EncodingQueue::Job> EncodingQueue::next_job() {
+  const std::shared_ptr<Train> first = next_train();
+  if (!first) return nullptr;
+  auto job = std::make_shared<Job>();
+  std::size_t room = std::clamp<std::size_t>(kMostBytesInJob / first->frames.front().words.size(),
+                                             1, kMostFramesInJob);
+  for (auto train = first; train && train->encoder == first->encoder; train = next_train()) {
+    const std::size_t frames = std::min(room, train->frames.size() - train->frames_begun);
+    job->stretches.push_back({train->key.train, static_cast<unsigned>(train->frames_begun),
+                              std::span(train->frames).subspan(train->frames_begun, frames)});
+    job->places.emplace_back(train, train->parts.size());
+    train->parts.emplace_back();
+    train->frames_begun += frames;
+    room -= frames;
+    if (room == 0) break;
+  }
+  return job;
+}
+
+void EncodingQueue::finish(Job& job) {
+  for (std::size_t i = 0; i < job.places.size(); ++i) {
+    const auto& [train, part] = job.places[i];
+    train->parts[part] = std::move(job.results[i]);
+    train->frames_done += job.stretches[i].frames.size();
+  }
+  while (!begun_.empty() && begun_.front()->frames_done == begun_.front()->frames.size()) {
+    const std::shared_ptr<Train> train = std::move(begun_.front());
+    begun_.pop_front();
+    keys_.erase(train->key);
+    hooks_.encoded(train->key,
+                   {train->encoder->join(train->key.train, train->parts), train->encoder},
+                   train->evidence);
+  }
+}
+
+}  // namespace trainline

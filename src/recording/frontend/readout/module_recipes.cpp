@@ -1,0 +1,62 @@
+#include "frontend/readout/module_recipes.h"
+
+#include <algorithm>
+
+#include "protocol/constants/recipes.h"
+
+namespace trainline {
+namespace {
+
+constexpr Duration kTickWhileLoading = 20ms;
+constexpr std::size_t kMostEncoders = 4;  // Two runs or tunings, each judged and unjudged.
+
+}  // namespace
+
+ModuleRecipes::ModuleRecipes(Host& host, const Config& config, const Catalog& catalog)
+    : config_(config),
+      catalog_(catalog),
+      module_(host.self().index),
+      receiver_(host, config.network, 0),
+      reader_(host, receiver_, config.hall.storage),
+      constants_(host, catalog, reader_, nullptr, config.detector.shape, ModuleSet::only(module_)) {
+}
+
+void ModuleRecipes::on_message(NodeId storage, const Message& message, const Bytes& payload) {
+  if (!reader_.on_message(storage, message)) receiver_.on_message(storage, message, payload);
+}
+
+void ModuleRecipes::on_link(NodeId peer, bool up) {
+  receiver_.on_link(peer, up);
+  reader_.on_link(peer, up);
+}
+
+Duration ModuleRecipes::on_tick() {
+  receiver_.on_tick();
+  reader_.on_tick();
+  constants_.on_tick();
+  if (catalog_.open_runs().empty()) encoders_.clear();
+  return constants_.is_done() ? Duration::max() : kTickWhileLoading;
+}
+
+std::shared_ptr<const ModuleEncoder> ModuleRecipes::encoder_for(TrainKey train, bool is_behind) {
+  const Run* run = catalog_.find(train.run);
+  if (run == nullptr) return nullptr;
+  const std::vector<Piece>* loaded = constants_.find(dark_run_for(run->settings));
+  const Piece* own = loaded == nullptr ? nullptr : &loaded->at(module_);
+  ModuleRecipe recipe =
+      recipe_for(run->settings, run->tuning_at(train.train), module_,
+                 own == nullptr ? std::nullopt : std::optional(own->info.digest.crc));
+  // Stages are given corrected ADU, so their builders decode and correct every frame anyway.
+  const bool is_for_stages = !config_.processing.stages.empty();
+  if (own == nullptr ? run->settings.needs_constants() : is_behind || is_for_stages) {
+    recipe = recipe.unjudged();
+  }
+  const auto known =
+      std::ranges::find_if(encoders_, [&](const auto& it) { return it->recipe() == recipe; });
+  if (known != encoders_.end()) return *known;
+  if (encoders_.size() == kMostEncoders) encoders_.pop_back();
+  return encoders_.emplace_front(
+      std::make_shared<ModuleEncoder>(std::move(recipe), own == nullptr ? Bytes{} : own->bytes));
+}
+
+}  // namespace trainline

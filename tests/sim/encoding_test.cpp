@@ -1,0 +1,109 @@
+// Front-ends that lack constants, a tuning or a core. The checker compares every stored pixel with
+// the run's own form, and every result with the train's tuning.
+
+#include "sim/script.h"
+
+namespace trainline::sim {
+namespace {
+
+class Encoding : public Script {
+ protected:
+  static constexpr NodeId kOdd = frontend_node(0);
+  static constexpr unsigned kTrains = 40;
+
+  void take_dark() {
+    start({.trains = 5, .dark = true});
+    rest();
+  }
+  unsigned with_results(const trainline::Run& run) {
+    unsigned count = 0;
+    for (TrainId train = run.first; train <= run.last.value(); ++train) {
+      const std::optional<TrainResult>& result = verdict(run, train).result;
+      count += result && result->is_measured() && result->missing.empty() ? 1 : 0;
+    }
+    return count;
+  }
+  // It holds from the run's 20th train on, and one front-end hears of it only after the run.
+  const trainline::Run& record_with_unheard_tuning(Processing processing) {
+    Hall& hall = open();
+    take_dark();
+    const auto& run = start({.trains = kTrains, .processing = processing, .keep = Keep::hits});
+    until_trigger(run.first + 10);
+    hall.network.tap = [](NodeId from, NodeId to, const Message& message) {
+      return to != kOdd ||
+             (from.role == Role::builder && !std::holds_alternative<CatalogOffer>(message));
+    };
+    hall.log.commit(encode_entry({1, {Retune{{1, run.first + 20, 300, 10}}}}));
+    until([&] { return run.all_decided(); });
+    hall.network.tap = nullptr;
+    rest();
+    EXPECT_EQ(run.tally.complete, kTrains);
+    EXPECT_EQ(run.filtered_by_older_tuning, 0U);
+    return run;
+  }
+};
+
+TEST_P(Encoding, WithoutConstantsAFrontEndLeavesTheCountingToTheBuilders) {
+  Hall& hall = open();
+  const Fault fault = cut(hall, kOdd, all(Role::storage), Way::both);
+  start({.trains = 5, .dark = true});
+  hall.wait(5s);
+  const auto& run = start({.trains = kTrains,
+                           .processing = Processing::photons,
+                           .keep = Keep::hits,
+                           .audited_per_million = kMillion / 10});
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(hall.status(kOdd)["unjudged_trains"], kTrains);
+  EXPECT_EQ(hall.status(frontend_node(1))["unjudged_trains"], 0);
+  suffer(fault, 0s);
+  rest();
+  EXPECT_EQ(run.tally.complete, kTrains);
+  EXPECT_EQ(with_results(run), kTrains);
+  EXPECT_TRUE(reads_back(run));
+}
+
+TEST_P(Encoding, AFrontEndThatIsShortOfCoresLeavesTheJudgingToTheBuilders) {
+  Plan plan = small_hall();
+  plan.config.detector.beat.period = 20ms;
+  plan.config.detector.buffer = 4s;
+  Hall& hall = open(plan);
+  take_dark();
+  const auto& run = start({.trains = 200, .processing = Processing::photons});
+  until_trigger(run.first + 10);
+  hall.machine(kOdd).compute_delay = 1600ms;
+  until_trigger(run.first + 30);
+  hall.machine(kOdd).compute_delay = {};
+  rest();
+  EXPECT_GT(hall.status(kOdd)["unjudged_trains"], 0);
+  EXPECT_EQ(run.tally.complete, 200U);
+  EXPECT_EQ(with_results(run), 200U);
+  EXPECT_TRUE(reads_back(run));
+}
+
+TEST_P(Encoding, LosslessFramesOfAnOldTuningAreMeasuredAgain) {
+  EXPECT_EQ(with_results(record_with_unheard_tuning(Processing::offset)), kTrains);
+}
+
+TEST_P(Encoding, CountsOfAnOldTuningGiveNoResultAndAreAllKept) {
+  const auto& run = record_with_unheard_tuning(Processing::photons);
+  EXPECT_EQ(with_results(run), 20U);
+  for (TrainId train = run.first + 20; train <= run.last.value(); ++train) {
+    EXPECT_EQ(verdict(run, train).frames, run.settings.frames());
+  }
+}
+
+TEST_P(Encoding, TheJobsOfALongTrainMayEndInAnyOrder) {
+  Plan plan = small_hall();
+  plan.config.detector.shape = {.modules = 2, .frames = 400, .rows = 2, .cols = 8};
+  open(plan);
+  take_dark();
+  const auto& run = start({.trains = 6, .keep = Keep::hits});
+  rest();
+  EXPECT_EQ(with_results(run), 6U);
+  EXPECT_TRUE(reads_back(run));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, Encoding, kScriptSeeds);
+
+}  // namespace
+}  // namespace trainline::sim
