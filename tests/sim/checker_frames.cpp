@@ -98,13 +98,21 @@ const char* flaw_in_notes(const RunSettings& settings, TrainId train, unsigned m
   const std::optional<Annex> annex = read_annex(piece, index);
   if (!annex || annex->notes.reasons.size() != settings.frames()) return "no notes";
   const FrameNotes& notes = annex->notes;
+  if (notes.counts.empty() == (settings.keep == Keep::spots)) return "notes of another kind of run";
   if (!first) first = notes;
   if (notes.reasons != first->reasons || notes.counts != first->counts ||
       notes.tuning != first->tuning) {
     return "other decisions than the first module";
   }
-  if (spots.size() <= most_listed_spots(settings.shape) && notes.spots != spots)
+  // Counts that a front-end made with another tuning cannot be searched again.
+  const bool is_unsearched =
+      settings.processing == Processing::photons &&
+      std::ranges::count(notes.counts, UINT16_MAX) == settings.frames() &&
+      std::ranges::count(notes.reasons, FrameReason::tuning_in_doubt) == settings.frames();
+  if (is_unsearched ? !notes.spots.empty()
+                    : spots.size() <= most_listed_spots(settings.shape) && notes.spots != spots) {
     return "wrong spots";
+  }
   auto original = annex->originals.begin();
   for (unsigned at = 0; at < settings.frames(); ++at) {
     const bool is_kept = std::ranges::count(index.chunks, at, &Chunk::position) != 0;

@@ -112,6 +112,9 @@ TEST_P(Delays, AHealthyHallIsNotWarnedOf) {
 
 TEST_P(Delays, TrainsThatNeedSecondsToEnterABuilderAreNotLate) {
   open_hall(1s, 32);
+  // A builder that has measured its link before the cap would take several trains at once.
+  suffer(on_all(*hall, Role::builder, crash), 0s);
+  rest();
   const auto& run = start(100);
   rest();
   EXPECT_GT(figures_of(run.phases.records.at(raw(saved))).p50, 1500ms);

@@ -1,7 +1,5 @@
 // Halls on links like 10 GbE, where builders are slow or only seem to be.
 
-#include <gtest/gtest-spi.h>
-
 #include "frontend/dispatch/routing.h"
 #include "sim/script.h"
 
@@ -92,7 +90,8 @@ TEST_P(SlowBuilders, TenNeighboursAtATenthOfTheirSpeedCostNoTrain) {
 }
 
 // Known issue 2.90. The ten others could carry the beam with half as much again to spare.
-TEST_P(SlowBuilders, NineInTenThatBecomeSlowAtOnceCostNoTrain) {
+// Some seeds lose no train.
+TEST_P(SlowBuilders, NineInTenThatBecomeSlowAtOnceCostFewTrains) {
   Hall& hall = open_capped(100);
   const auto& run = start(150);
   until_trigger(run.first + 30);
@@ -100,7 +99,6 @@ TEST_P(SlowBuilders, NineInTenThatBecomeSlowAtOnceCostNoTrain) {
     if (node.index % 10 != 0) hall.machine(node).byte_time *= 10;
   }
   until([&] { return run.all_decided(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run.tally.complete, 150U), "complete");
   EXPECT_GT(run.tally.complete, 110U) << "it has got worse";
 }
 

@@ -12,6 +12,7 @@ namespace trainline {
 namespace {
 
 constexpr float kUnknown = std::numeric_limits<float>::quiet_NaN();
+constexpr std::uint16_t kUnsearched = SpotTuning::kMostSpots + 1;
 
 std::span<std::int16_t> as_adu(const Bytes& bytes) {
   return {reinterpret_cast<std::int16_t*>(bytes.data()), bytes.size() / sizeof(std::int16_t)};
@@ -226,7 +227,8 @@ std::vector<Spot> Assembly::spots(ModuleSet present) const {
 
 FrameResults Assembly::decide(const LiveTrain& live) const {
   if (live.result) return live.result->by_frame;
-  return {.reasons = std::vector(frames_, FrameReason::tuning_in_doubt)};
+  return {.spots = std::vector<std::uint16_t>(recipe_->seeks_spots() ? frames_ : 0, kUnsearched),
+          .reasons = std::vector(frames_, FrameReason::tuning_in_doubt)};
 }
 
 unsigned Assembly::keep_chosen(ModuleSet present, const FrameResults& decided) {
@@ -235,10 +237,12 @@ unsigned Assembly::keep_chosen(ModuleSet present, const FrameResults& decided) {
   for (unsigned at = 0; at < frames_; ++at) {
     if (decided.reasons[at] != FrameReason::blank) positions.push_back(at);
   }
+  const bool is_searched = !decided.spots.empty() && decided.spots.front() != kUnsearched;
   for (const unsigned module : present.members()) {
     ModulePiece& piece = pieces_[module];
-    const std::string annex = annex_for(recipe_->settings, recipe_->tuning, decided,
-                                        spots(ModuleSet::only(module)), piece.summary);
+    const ModuleSet searched = is_searched ? ModuleSet::only(module) : ModuleSet{};
+    const std::string annex =
+        annex_for(recipe_->settings, recipe_->tuning, decided, spots(searched), piece.summary);
     if (positions.size() != frames_ || !annex.empty()) piece.keep_only(positions, annex);
   }
   return positions.size();

@@ -27,6 +27,7 @@ constexpr Duration kRemembered = 1min;
 constexpr Duration kReturnTogether = 2s;
 constexpr int kDipPerQueue = 4;  // Times the wait in the sound nodes' queues.
 constexpr double kProbingPerS = 0.05;
+constexpr double kIdleProbingPerS = 0.12;  // While no piece queues for the node.
 constexpr double kSlower = 0.95;
 constexpr double kMuchSlower = 0.85;
 constexpr double kWorthARelief = 1.05;  // Times less strain.
@@ -218,8 +219,8 @@ void StorageHealth::follow_trial(unsigned node, const Means& recent, Duration be
   const double taken = pace_of(node).taken_bytes_per_s;
   // Spare pieces come at a whole share. The others' intake overstates that, if they need more
   // parity without this node.
-  const bool keeps_up =
-      given_spare_pieces_.contains(node) && recent.at(node) <= longest_without_queue(recent);
+  const bool has_queue = recent.at(node) > longest_without_queue(recent);
+  const bool keeps_up = given_spare_pieces_.contains(node) && !has_queue;
   if (keeps_up || taken >= kNearlyAll * share) {
     standing.passed += beam_time;
   } else if (recent.at(node) < kNearlyAll * *others) {
@@ -227,7 +228,8 @@ void StorageHealth::follow_trial(unsigned node, const Means& recent, Duration be
   } else {
     // That it took less than a share is no weakness if it was only given less.
     if (pace_of(node).bytes_per_s < kAmple * share) standing.failed += beam_time;
-    standing.bytes_per_s *= 1 + kProbingPerS * to_seconds(beam_time);
+    standing.bytes_per_s *=
+        1 + (has_queue ? kProbingPerS : kIdleProbingPerS) * to_seconds(beam_time);
   }
   if (standing.failed > kLongestWeakness) standing.strikes = std::max(standing.strikes, 2U);
 }
