@@ -98,13 +98,21 @@ const char* flaw_in_notes(const RunSettings& settings, TrainId train, unsigned m
   const std::optional<Annex> annex = read_annex(piece, index);
   if (!annex || annex->notes.reasons.size() != settings.frames()) return "no notes";
   const FrameNotes& notes = annex->notes;
+  if (notes.counts.empty() == (settings.keep == Keep::spots)) return "notes of another kind of run";
   if (!first) first = notes;
   if (notes.reasons != first->reasons || notes.counts != first->counts ||
       notes.tuning != first->tuning) {
     return "other decisions than the first module";
   }
-  if (spots.size() <= most_listed_spots(settings.shape) && notes.spots != spots)
+  // Counts that a front-end made with another tuning cannot be searched again.
+  const bool is_unsearched =
+      settings.processing == Processing::photons &&
+      std::ranges::count(notes.counts, UINT16_MAX) == settings.frames() &&
+      std::ranges::count(notes.reasons, FrameReason::tuning_in_doubt) == settings.frames();
+  if (is_unsearched ? !notes.spots.empty()
+                    : spots.size() <= most_listed_spots(settings.shape) && notes.spots != spots) {
     return "wrong spots";
+  }
   auto original = annex->originals.begin();
   for (unsigned at = 0; at < settings.frames(); ++at) {
     const bool is_kept = std::ranges::count(index.chunks, at, &Chunk::position) != 0;
@@ -162,6 +170,12 @@ void Checker::check_frames(const Run& run, const Train& train) {
   const Run* dark = catalog_.find(settings.dark_run);
   const ModuleSet seen =
       verdict.present() - (dark == nullptr ? ModuleSet{} : modules_without_dark(*dark));
+  if (const auto& result = verdict.result;
+      dark != nullptr && !settings.dark && result && result->is_measured() &&
+      result->missing == ModuleSet::first(settings.shape.modules) - seen &&
+      result->by_frame.lit != lit) {
+    return world_.fail("{} has lit pixels that its tuning does not give", name);
+  }
   const std::size_t pixels = settings.shape.frame_pixels();
   // An attempt that was adopted with no parity may have seen modules that it had yet to store.
   // Where those could decide, either choice is right.
