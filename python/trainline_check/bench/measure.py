@@ -19,6 +19,7 @@ from ..rig.recorder import Recording
 from ..rig.spec import HallSpec
 from ..rig.waiting import wait_for
 from .figures import Figures
+from .time_table import timing
 from .usage import UsageMeter, role_of
 
 _PAUSE_S = 3
@@ -61,8 +62,9 @@ def measure_hall(work: Workload) -> Figures:
         attempts_before = _attempts(hall)
         with UsageMeter(hall.pids) as meter:
             run = hall.record("--processing", "offset", seconds=work.seconds)
-            victim = _strike(hall, run, work.fault) if work.fault else None
-            totals = run.wait(work.seconds + 300)
+            with timing(hall.cli, run) as time_table:
+                victim = _strike(hall, run, work.fault) if work.fault else None
+                totals = run.wait(work.seconds + 300)
         source_cpu_s = _source_cpu_s(hall) - source_before
         roles = meter.totals(role_of)
         roles["frontend"].cpu_s -= source_cpu_s
@@ -85,11 +87,12 @@ def measure_hall(work: Workload) -> Figures:
             source_cpu_s=source_cpu_s,
             saved_after_s=[row.latency_s for row in rows if row.saved],
             details=details,
+            time_table=time_table,
         )
         if not work.checks(figures):
             return figures
 
-        on_disk = _bytes_on_disk(hall, run)
+        on_disk = bytes_on_disk(hall, run)
         # A fetch to tmpfs needs their memory.
         idle = hall.spec.nodes("frontend", "builder")
         faults.kill(hall, *(node for node in idle if node != victim))
@@ -119,7 +122,7 @@ def warm_up(hall: Hall, trains: int) -> dict[str, float]:
     run = hall.record("--processing", "offset", "--trains", trains)
     complete = run.wait(trains / hall.spec.rate_hz + 300)["complete"]
     hall.cli("run", "delete", run.run, "--yes").ok()
-    wait_for("the warm-up run to be deleted", lambda: not _bytes_on_disk(hall, run), 120)
+    wait_for("the warm-up run to be deleted", lambda: not bytes_on_disk(hall, run), 120)
     return {"warm_up_incomplete_trains": trains - complete}
 
 
@@ -145,7 +148,7 @@ def _attempts(hall: Hall) -> int:
     return int(sum(status[node]["accepted_trains"] for node in builders))
 
 
-def _bytes_on_disk(hall: Hall, run: Recording) -> int:
+def bytes_on_disk(hall: Hall, run: Recording) -> int:
     """Allocated blocks, with parity. It is read at sealing, before spare pieces are deleted."""
     total = 0
     for node in hall.spec.nodes("storage"):

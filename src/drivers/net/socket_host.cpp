@@ -18,6 +18,7 @@
 #include "net/link.h"
 #include "net/listener.h"
 #include "net/permissions.h"
+#include "net/process_meter.h"
 #include "net/workers.h"
 #include "protocol/awake_clock.h"
 
@@ -82,6 +83,7 @@ class SocketHost::Loop final : public net::Link::Owner {
     check(encoded.size() <= kMaxMessageBytes && payload.size() <= kMaxPayloadBytes,
           "a frame is within the size limits");
     const bool bulk = is_bulk(message);
+    if (bulk) count_bulk(bulk_sent_, payload);
     net::Link& link = bulk ? peer->second.for_bulk() : *peer->second.links.front();
     link.send({.message = encoded,
                .payload = std::move(payload),
@@ -114,6 +116,7 @@ class SocketHost::Loop final : public net::Link::Owner {
   }
   std::uint64_t random() { return random_(); }
   asio::io_context& context() { return context_; }
+  net::ProcessMeter& meter() { return meter_; }
   net::Workers& workers() { return workers_; }
 
  private:
@@ -196,6 +199,8 @@ class SocketHost::Loop final : public net::Link::Owner {
   }
 
   void tick() {
+    if (next_tick_.at != Instant::max())
+      meter_.note_wake(std::chrono::steady_clock::now() - next_tick_.at);
     next_tick_.at = Instant::max();
     if (now() - polled_ >= kPollAfter) poll();
     event_time_ = now();
@@ -211,6 +216,7 @@ class SocketHost::Loop final : public net::Link::Owner {
     if (adopt_roster(config_)) follow_roster();
     if (listener_) listener_->poll(time);
     break_faulty_links();
+    for (const auto& [id, peer] : peers_) peer.for_bulk().collect_loans();
     if (time - trimmed_ >= kTrimEvery) {
       trimmed_ = time;
       workers_.offload(Pool::read, trim_recycled_buffers, {});
@@ -261,6 +267,9 @@ class SocketHost::Loop final : public net::Link::Owner {
     if (connections.bulk) {
       net::widen_send_buffer(connections.bulk->socket.native_handle());
       open(std::move(*connections.bulk));
+      if (config_.hall.shared_memory && same_host(config_, self_, peer)) {
+        links.back()->share_memory(shared_bytes_);
+      }
     }
     spdlog::debug("link to {} is up", node_name(peer));
     node_->on_link(peer, true);
@@ -293,6 +302,7 @@ class SocketHost::Loop final : public net::Link::Owner {
     } else if (const auto* news = std::get_if<RosterNews>(&message)) {
       if (take_news(*news)) node_->on_message(from, message, payload);
     } else {
+      if (is_bulk(message)) count_bulk(bulk_received_, payload);
       event_time_ = now();
       node_->on_message(from, message, payload);
       event_time_.reset();
@@ -315,6 +325,11 @@ class SocketHost::Loop final : public net::Link::Owner {
     });
   }
 
+  void count_bulk(std::uint64_t& bytes, const Bytes& payload) {
+    bytes += payload.size();
+    bulk_moved_at_ = std::chrono::system_clock::now();
+  }
+
   std::string status() {
     nlohmann::json status{
         {"name", node_name(self_)},
@@ -323,8 +338,14 @@ class SocketHost::Loop final : public net::Link::Owner {
         {"time", to_seconds(WallTime{std::chrono::system_clock::now()})},
         {"uptime_s", to_seconds(std::chrono::steady_clock::now() - born_)},
         {"cpu_s", static_cast<double>(std::clock()) / CLOCKS_PER_SEC},
+        {"bulk",
+         {{"sent_bytes", bulk_sent_},
+          {"received_bytes", bulk_received_},
+          {"last_at", to_seconds(bulk_moved_at_)}}},
     };
+    net::ProcessMeter::describe(status);
     node_->describe(status);
+    if (config_.hall.shared_memory) status["shared_memory_bytes"] = shared_bytes_;
     if (const std::string split = find_split(); !split.empty()) {
       status["warnings"].push_back("The hall is split: " + split + ".");
     }
@@ -357,6 +378,7 @@ class SocketHost::Loop final : public net::Link::Owner {
   const Instant born_ = std::chrono::steady_clock::now();
   Node* node_ = nullptr;
   AwakeClock clock_;
+  net::ProcessMeter meter_;
   std::optional<Instant> event_time_;  // While the node handles a message or a tick.
   std::mt19937_64 random_{std::uint64_t{std::random_device{}()} << 32U | std::random_device{}()};
 
@@ -366,10 +388,14 @@ class SocketHost::Loop final : public net::Link::Owner {
   net::Workers workers_{context_};
   std::optional<net::Listener> listener_;
   std::map<NodeId, net::Dialer> dialers_;
+  std::uint64_t shared_bytes_ = 0;  // Received through shared memory.
   std::map<NodeId, Peer> peers_;
   std::deque<std::pair<Message, Bytes>> to_self_;
   std::uint64_t news_identity_ = 0;  // Of the last roster that was taken.
   std::uint64_t news_revision_ = 0;
+  std::uint64_t bulk_sent_ = 0;
+  std::uint64_t bulk_received_ = 0;
+  WallTime bulk_moved_at_{};
   Instant polled_{};
   Instant trimmed_ = now();
 };
@@ -391,6 +417,7 @@ NodeId SocketHost::self() const { return loop_->self(); }
 Instant SocketHost::now() { return loop_->now(); }
 WallTime SocketHost::wall() { return std::chrono::system_clock::now(); }
 std::uint64_t SocketHost::random() { return loop_->random(); }
+Host::CpuUse SocketHost::take_cpu_use() { return loop_->meter().take(); }
 void SocketHost::tick_within(Duration wait) { loop_->tick_within(wait); }
 bool SocketHost::linked(NodeId peer) const { return loop_->linked(peer); }
 Host::Path SocketHost::path_from(NodeId peer) const { return loop_->path_from(peer); }

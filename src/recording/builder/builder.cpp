@@ -18,12 +18,6 @@ constexpr unsigned kStalledAfterTrains = 3;
 constexpr Duration kStalledFor = 10s;
 constexpr Duration kMostEarly = 5s;  // A clock that gives IDs from further ahead is wrong.
 
-// An attempt's own state is not in the memory that it reserves, so tiny trains are counted too.
-std::uint64_t most_open_trains(std::uint64_t memory) {
-  constexpr std::uint64_t kMemoryForEach = 128 << 10;
-  return std::max<std::uint64_t>(20'000, memory / kMemoryForEach);
-}
-
 // A front-end that cannot hear this builder goes on sending these, and serves no pull.
 bool is_unprompted(const Message& message) {
   const auto* offer = std::get_if<Offer>(&message);
@@ -43,6 +37,16 @@ Claim stored_claim(TrainKey train, ModuleSet present, unsigned module) {
           .stage = Claim::Stage::stored,
           .need = present.contains(module) ? Claim::Need::held : Claim::Need::lacking,
           .whole = static_cast<std::uint8_t>(present.size())};
+}
+
+std::vector<TrainTimes> times_under_way(OpenAttempts& attempts) {
+  constexpr std::size_t kMost = 2;
+  std::vector<TrainTimes> times;
+  for (const TrainKey train : attempts.heads()) {
+    const Attempt& attempt = attempts.all().at(train).attempt;
+    if (!attempt.is_standby() && times.size() < kMost) times.push_back(attempt.times());
+  }
+  return times;
 }
 
 }  // namespace
@@ -66,12 +70,14 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                      report.builder.constants = constants_.newest_loaded();
                      report.stalled = stalled();
                      report.builder.storage_waits = timer_.take_waits();
-                     if (draining_)
+                     report.builder.under_way = times_under_way(attempts_);
+                     if (admission_.is_draining())
                        report.duty = open_trains() == 0 ? Duty::drained : Duty::draining;
                    }}),
       receiver_(host, config.network, 0),
       reader_(host, receiver_, config.hall.storage),
-      constants_(host, mirror_.catalog(), reader_, cache, config.detector.shape),
+      constants_(host, mirror_.catalog(), reader_, &cache, config.detector.shape,
+                 ModuleSet::first(config.detector.shape.modules)),
       desk_(host),
       recent_(host, config.hall.builder_memory_bytes / 4),
       analyst_(config, mirror_.catalog(), constants_, desk_, stages),
@@ -92,12 +98,6 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
       timer_(host, sender_, meter_, ScheduleTimes(config).lease),
       storage_(host, config, mirror_.catalog()),
       grants_(host, config.network),
-      queue_(host, {.assembled =
-                        [this](const FrameQueue::Entry& entry) {
-                          update(entry.assembly->recipe().train,
-                                 [&](Attempt& attempt) { attempt.on_assembled(entry); });
-                        },
-                    .has_room = [this] { grant(); }}),
       context_{config,
                ScheduleTimes(config),
                grants_,
@@ -106,10 +106,11 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                progress_,
                {host, timer_, storage_, log_, config},
                analyst_,
-               queue_,
+               compute_,
                recent_,
                [this] { return mirror_.in_contact(); },
-               mirror_.catalog()},
+               mirror_.catalog(),
+               [this](TrainKey train, const auto& event) { update(train, event); }},
       verdicts_(host, mirror_, config.detector.shape.modules) {}
 
 template <class Event>
@@ -130,7 +131,6 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
     if (!is_unprompted(message) || !meter_.is_pulling(from.index)) meter_.heard_from(from.index);
     from_frontend(from.index, message, payload);
     grant();
-    queue_.run();
   } else if (from.role == Role::storage) {
     storage_.heard_from(from.index);
     if (const auto* pull = std::get_if<PiecePull>(&message)) {
@@ -149,6 +149,14 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
     }
     if (desk_.wants_alignment()) host_.tick_within(kTick);
   }
+}
+
+Bytes Builder::landing(NodeId from, const Message& message, std::size_t size) {
+  const auto* data = std::get_if<FragmentData>(&message);
+  if (data == nullptr) return receiver_.landing(from, message, size);
+  if (from.role != Role::frontend || from.index >= modules()) return {};
+  Attempt* attempt = attempts_.change(data->train);
+  return attempt == nullptr ? Bytes{} : attempt->landing(from.index, *data, size);
 }
 
 void Builder::on_link(NodeId peer, bool up) {
@@ -178,10 +186,11 @@ void Builder::repeat_stored_claims(unsigned module) {
     if (present.contains(module)) claims.push_back(stored_claim(train, present, module));
   });
   if (claims.empty()) return;
-  const auto kept = static_cast<std::ptrdiff_t>(config_.detector.most_slots());
+  const auto kept = std::max(static_cast<std::ptrdiff_t>(config_.detector.most_slots()),
+                             attempts_.keep() / config_.detector.beat.period);
   claims.erase(claims.begin(), claims.end() - std::min(kept, std::ssize(claims)));
   host_.send(frontend_node(module),
-             Claims{quote(), std::move(claims), host_.now() - meter_.heard(module)});
+             Claims{admission_.quote(), std::move(claims), host_.now() - meter_.heard(module)});
 }
 
 Duration Builder::on_tick() {
@@ -198,12 +207,13 @@ Duration Builder::on_tick() {
   verdicts_.on_tick();
   tend_attempts();
   if (host_.now() - claimed_ >= context_.times.renewal) send_claims();
-  queue_.flush();
-  queue_.run();
+  if (mirror_.catalog().open_runs().empty()) analyst_.rest();
   if (open_trains() == 0 && host_.now() >= quoted_busy_until_ && constants_.is_done() &&
       !desk_.wants_alignment()) {
+    admission_.on_rest();
     return mirror_.rest();
   }
+  admission_.on_tick(kTick);
   grant();
   return kTick;
 }
@@ -223,15 +233,9 @@ void Builder::tend_attempts() {
   });
 }
 
-bool Builder::lacks_memory(const OpenAttempts::Load& load) const {
-  const std::uint64_t memory = config_.hall.builder_memory_bytes;
-  return attempts_.all().size() >= most_open_trains(memory) ||
-         (load.reserved > load.spare && load.reserved - load.spare + train_memory_ > memory);
-}
-
 // An attempt's first claim has asked them all the same, so one that is back is heard.
 void Builder::spare_silent_frontends() {
-  if (lacks_memory(attempts_.load())) {
+  if (admission_.lacks_memory()) {
     const auto trains = static_cast<Duration::rep>(attempts_.all().size() * config_.hall.builders);
     frontends_.on_full(trains * config_.detector.beat.period, attempts_.awaited());
   }
@@ -244,17 +248,18 @@ void Builder::spare_silent_frontends() {
 
 // Otherwise a builder with little memory would take only that much in each renewal.
 void Builder::tell_of_free_memory() {
-  if (!has_quoted_no_memory_ || lacks_memory(attempts_.load())) return;
-  has_quoted_no_memory_ = false;
-  send_claims();
+  if (admission_.has_regained_memory()) send_claims();
 }
 
 void Builder::describe(nlohmann::json& status) {
   std::vector<std::string> warnings = analyst_.warnings();
-  const bool is_own_fault =
-      queue_.busy_for() > kStalledAfter || (stalled() && queue_.lag() > context_.times.takeover);
+  const bool is_own_fault = compute_.busy_for() > kStalledAfter ||
+                            (stalled() && compute_.lag() > context_.times.takeover);
   if (is_own_fault) {
     warnings.emplace_back("it is too slow at processing its trains");
+  } else if (admission_.is_overworked()) {
+    warnings.emplace_back(
+        "its processor is too slow for so many trains, so add builders or give it more CPU");
   } else if (stalled()) {
     status["waits_for"] = verdicts_.waited() > kStalledAfter ? "control" : "storage";
     if (storage_.is_stalled()) warnings.emplace_back("most storage nodes do not answer it");
@@ -325,19 +330,15 @@ void Builder::receive(unsigned module, const Offer& offer) {
     }
     if (offer.kind == Offer::Kind::answer) return;
     const Run* run = mirror_.catalog().find(offer.train.run);
-    if (run != nullptr) {
-      train_memory_ = memory_for(*run);
-      protection_ = mirror_.catalog().protection_of(run->settings);
-    }
-    const Quote present = quote();
+    if (run != nullptr) admission_.note_offer(*run);
+    const Quote present = admission_.quote();
     if (run == nullptr || !can_build(*run, offer.train.train) || verdicts_.contains(offer.train) ||
-        !can_promise(offer, present)) {
+        !admission_.can_promise(offer, present)) {
       ++declined_;
       host_.send(frontend_node(module), Decline{offer.train, present});
       quoted_.reset();
       return;
     }
-    make_room(train_memory_);
     begin_attempt(*run, offer.train.train, offer.kind == Offer::Kind::copy);
     attempts_.note_keep(offer.keep);
     ++accepted_;
@@ -353,61 +354,16 @@ void Builder::receive(unsigned module, const Offer& offer) {
   update(offer.train, [&](Attempt& attempt) { attempt.on_offer(module, offer); });
 }
 
-Quote Builder::quote() {
-  const OpenAttempts::Load load = attempts_.load();
-  Quote quote{.blocked = load.is_blocked || !mirror_.in_contact() ||
-                         (protection_ &&
-                          !protection_->can_meet(protection_->floor, storage_.with_room())) ||
-                         storage_.is_stalled(),
-              .backlog = static_cast<float>(load.backlog),
-              .unstored = static_cast<float>(load.unstored),
-              .train_time = meter_.train_time()};
-  const std::uint64_t memory = config_.hall.builder_memory_bytes;
-  has_quoted_no_memory_ = has_quoted_no_memory_ || lacks_memory(load);
-  if (draining_ || lacks_memory(load)) {
-    quote.room = Quote::Room::none;
-  } else if (load.reserved > 0 && load.reserved + 2 * train_memory_ > memory) {
-    quote.room = Quote::Room::for_a_train;
-  }
-  return quote;
-}
-
-// A builder with nothing else to do takes a train however slow it is, since that is better than
-// nobody. The front-ends have chosen it by an older quote, so it allows for a little change.
-bool Builder::can_promise(const Offer& offer, const Quote& quote) const {
-  const Duration train_time = quote.train_time.value_or(0ns);
-  const Duration wait =
-      from_seconds(quote.backlog * to_seconds(train_time)) - context_.times.takeover;
-  if (offer.kind == Offer::Kind::copy)
-    return quote.room == Quote::Room::for_a_copy_too && wait <= 0ns;
-  return quote.room != Quote::Room::none && (wait <= 0ns || wait + train_time <= offer.keep);
-}
-
-// A module that alone is awaited by trains which hold half of the memory, or that has held up the
-// last trains. Healthy front-ends then queue for room, though the builders have time to spare.
-std::optional<unsigned> Builder::straggler() {
-  for (const auto& [module, bytes] : attempts_.held_up()) {
-    if (2 * bytes + train_memory_ > config_.hall.builder_memory_bytes) return module;
-  }
-  return meter_.laggard();
-}
-
-// Copies give way to a new train, the newest first.
-void Builder::make_room(std::uint64_t bytes) {
-  while (attempts_.load().reserved + bytes > config_.hall.builder_memory_bytes) {
-    const std::optional<TrainKey> copy = attempts_.newest_spare();
-    if (!copy) return;
+void Builder::begin_attempt(const Run& run, TrainId train, bool is_copy) {
+  while (const std::optional<TrainKey> copy = admission_.copy_in_the_way(run)) {
     abandon(*copy, Reason::none);
   }
-}
-
-void Builder::begin_attempt(const Run& run, TrainId train, bool is_copy) {
   if (attempts_.all().empty()) claimed_ = host_.now();
   host_.tick_within(kTick);
   frontends_.on_attempt({run.id, train}, attempts_.awaited());
-  const std::optional<unsigned> module = straggler();
-  Attempt& attempt =
-      attempts_.add({run.id, train}, Attempt(context_, run, train, is_copy), memory_for(run));
+  const std::optional<unsigned> module = admission_.straggler();
+  Attempt& attempt = attempts_.add({run.id, train}, Attempt(context_, run, train, is_copy),
+                                   admission_.memory_for(run));
   if (module) attempt.on_straggler(*module);
 }
 
@@ -416,7 +372,8 @@ void Builder::review(TrainKey train, const Attempt& attempt) {
   if (attempt.phase() != Attempt::Phase::stored) return;
   overdue_in_a_row_ = 0;
   if (const Verdict* verdict = attempt.proposal()) {
-    verdicts_.add(train, *verdict);
+    verdicts_.add(train, *verdict, attempt.times());
+    admission_.note_stored();
     attempts_.erase(train);
   }
 }
@@ -488,8 +445,7 @@ void Builder::follow_tuning() {
   for (const TrainKey train : again) {
     close(train);
     const Run& run = *mirror_.catalog().find(train.run);
-    if (!can_build(run, train.train) || quote().room == Quote::Room::none) continue;
-    make_room(memory_for(run));
+    if (!can_build(run, train.train) || admission_.quote().room == Quote::Room::none) continue;
     begin_attempt(run, train.train, false);
     send_claims(train);
   }
@@ -509,21 +465,6 @@ bool Builder::can_build(const Run& run, TrainId train) {
           train <= settings.beat.train_at(host_.wall() + kMostEarly));
 }
 
-// Enough for pixels that do not compress, and for the parity that one more loss would need.
-std::uint64_t Builder::memory_for(const Run& run) const {
-  const unsigned modules = run.settings.shape.modules;
-  const RunSettings rule{.shape = run.settings.shape,
-                         .protection = mirror_.catalog().protection_of(run.settings)};
-  const unsigned groups = failure_groups(rule, storage_.linked()).size();
-  const unsigned rows =
-      std::max(parity_rows(rule, groups), parity_rows(rule, std::max(3U, groups) - 1));
-  unsigned copies = run.settings.keep == Keep::all ? 0 : modules;
-  if (run.settings.keeps_originals()) {
-    copies += (2 * modules + rows) * run.settings.audited_per_million / kMillion;
-  }
-  return std::uint64_t{modules + copies + rows} * max_piece_bytes(run.settings.shape);
-}
-
 // Others take over the trains of a builder that does no work, so that none of them waits for long.
 bool Builder::stalled() {
   if (overdue_in_a_row_ >= kStalledAfterTrains && host_.now() - overdue_at_ < kStalledFor) {
@@ -535,15 +476,18 @@ bool Builder::stalled() {
          });
 }
 
-// It has bytes to move of a train that storage is slow to get, or that has used up half of its time
-// in the front-ends' buffers.
+// It has bytes to move of a train that storage is slow to get, or that is old: over half of
+// `buffer_s`, or where trains need longer than that to enter, twice their time.
 bool Builder::is_behind() {
-  return std::ranges::any_of(attempts_.heads(), [this](TrainKey train) {
+  const Duration usual = ScheduleTimes::kMargin * meter_.train_time().value_or(0ns);
+  const Duration longest =
+      std::max(config_.detector.buffer / 2, std::min(usual, attempts_.keep() / 2));
+  return std::ranges::any_of(attempts_.heads(), [&](TrainKey train) {
     const OpenAttempts::Open& open = attempts_.all().at(train);
     const Run* run = mirror_.catalog().find(train.run);
     if (run == nullptr || open.attempt.unstored() <= 0) return false;
     const Duration age = host_.wall() - run->settings.beat.trigger_of(train.train);
-    return open.attempt.waited() > context_.times.takeover || age > config_.detector.buffer / 2;
+    return open.attempt.waited() > context_.times.takeover || age > longest;
   });
 }
 
@@ -553,7 +497,7 @@ void Builder::send_claims(std::optional<TrainKey> only) {
   if (!only) {
     for (const TrainKey train : due) update(train, [](Attempt& attempt) { attempt.tend(); });
   }
-  const Quote present = quote();
+  const Quote present = admission_.quote();
   const double train_s = to_seconds(present.train_time.value_or(0ns));
   std::vector<Claims> by_module(modules(), Claims{present});
   for (const TrainKey train : due) {
@@ -574,7 +518,8 @@ void Builder::send_claims(std::optional<TrainKey> only) {
   if (!only) claimed_ = host_.now();
   quoted_ = present;
   // Without a measurement, pressed front-ends take the backlog to last as long as their buffers.
-  const Duration assumed = present.train_time.value_or(config_.detector.buffer);
+  const Duration assumed =
+      present.train_time.value_or(std::max(config_.detector.buffer, attempts_.keep()));
   quoted_busy_until_ = host_.now() + from_seconds(present.unstored * to_seconds(assumed));
   for (unsigned module = 0; module < modules(); ++module) {
     by_module[module].last_heard = host_.now() - meter_.heard(module);
@@ -583,7 +528,6 @@ void Builder::send_claims(std::optional<TrainKey> only) {
 }
 
 void Builder::grant() {
-  if (queue_.full()) return;
   grants_.grant([this](NodeId sender, const Grant<PullKey>& grant) {
     host_.send(sender, Pull{grant.key.train, grant.offset, grant.size});
   });

@@ -51,6 +51,7 @@ class OpenAttempts {
     std::uint64_t spare = 0;  // Of that, what copies would give up.
     bool is_blocked = false;  // An attempt that should be storing is overdue.
     std::size_t assembling = 0;
+    std::size_t storing = 0;  // They have been taken in, and wait to be stored.
   };
   using Tend = std::function<void(TrainKey)>;
 
@@ -58,6 +59,7 @@ class OpenAttempts {
 
   // How long the front-ends can keep a fragment.
   void note_keep(Duration keep) { keep_ = keep; }
+  [[nodiscard]] Duration keep() const { return keep_; }
   Attempt& add(TrainKey train, Attempt attempt, std::uint64_t memory);
   void erase(TrainKey train);
   // Null if there is none. The caller may change it, until its next call of another method.

@@ -18,12 +18,20 @@ namespace trainline {
 class Host {
  public:
   // Threads for work that blocks. `source` and `compute` each run one job at a time, in order.
-  enum class Pool : std::uint8_t { source, write, read, compute };
+  // `encode` has a thread for each core, up to `kMostEncoders`, and its jobs end in any order.
+  enum class Pool : std::uint8_t { source, write, read, compute, encode };
+  static constexpr int kMostEncoders = 16;
   // What the network has shown of the way that bulk bytes take from a peer.
   struct Path {
     Duration round_trip{};           // The shortest seen.
     Duration loaded_round_trip{};    // Lately, while bytes were coming.
     std::uint64_t out_of_order = 0;  // Packets that came after a gap. It rises when some are lost.
+  };
+  struct CpuUse {
+    // Of the thread that was ready to run for longest.
+    Duration running{};
+    Duration queued{};  // For a core.
+    Duration paused{};  // The node had something to do, and neither ran nor waited for a core.
   };
   using Done = std::function<void(std::exception_ptr)>;
 
@@ -36,6 +44,8 @@ class Host {
   virtual Instant steady() { return now(); }
   virtual WallTime wall() = 0;
   virtual std::uint64_t random() = 0;
+  // Since the last call.
+  virtual CpuUse take_cpu_use() { return {}; }
   // Brings the next tick forward, if it is further off.
   virtual void tick_within(Duration wait) = 0;
 

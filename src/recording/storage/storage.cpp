@@ -108,8 +108,10 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
       spare_(host, least_slice(config.network), [this] { return store_.unwritten_bytes() != 0; }),
       rebuilder_(host, mirror_.catalog(), reader_, config.hall.storage_memory_bytes / 2),
       reconciler_(host, config, mirror_, guard_, shelf_, store_, reader_, rebuilder_, spare_),
-      server_(host, mirror_.catalog(), shelf_, rebuilder_, spare_,
-              [this](RangeKey range) { reconciler_.suspect(range); }),
+      server_(
+          host, mirror_.catalog(), shelf_, rebuilder_, spare_,
+          [this](RangeKey range) { reconciler_.suspect(range); },
+          [this](RunId run) { return guard_.has_forgotten(run); }),
       salvage_(
           host, reader_, rebuilder_, store_, [this](const PieceKey& key) { return may_store(key); },
           [this](const PieceKey& key) { on_stored(key); }) {
@@ -280,6 +282,7 @@ void Storage::describe(nlohmann::json& status) {
                  {"room_bytes", std::min(free_bytes_, room_.for_trains())},
                  {"reserved_bytes", receiver_.reserved_bytes()},
                  {"granted_bytes", receiver_.bytes_in_flight()},
+                 {"disk_busy_s", meter_.disk_busy_s()},
                  {"write_backlog_s", to_seconds(store_.backlog())},
                  {"written_bytes", store_.written_bytes()},
                  {"repaired_bytes", reconciler_.repaired_bytes()},

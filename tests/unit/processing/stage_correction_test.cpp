@@ -7,7 +7,6 @@
 #include <random>
 
 #include "processing/calibration/constants.h"
-#include "processing/calibration/difference_meter.h"
 #include "processing/calibration/stage_renewal.h"
 
 namespace trainline {
@@ -94,6 +93,49 @@ TEST(StageCorrection, TheShortWayGivesWhatThePortablePathDoes) {
   }
 }
 
+// Nearly all pixels are dim and in the first stage, as in measured frames.
+std::vector<std::uint16_t> usual_frame(const Shape& shape, std::mt19937& random) {
+  std::vector<std::uint16_t> frame(shape.frame_words());
+  for (std::uint16_t& word : frame) word = random() % (random() % 700 == 0 ? 65536 : 4000);
+  return frame;
+}
+
+TEST(StageCorrection, FramesTogetherGiveWhatEachDoesAloneOnThePortablePath) {
+  for (const GainStages kind : {GainStages::none, GainStages::jungfrau, GainStages::agipd}) {
+    const Shape shape{1, 2, 200, 131, kind};
+    const std::size_t pixels = shape.frame_pixels();
+    ImportedArrays arrays{drawn(shape, shape.stages(), 2000, 3000),
+                          drawn(shape, shape.stages(), 50, 80)};
+    // One gives too many photons for a count. The others' ADU overflow a lane's sum of 32 bits.
+    arrays.gain.values[5000] = 0.001;
+    for (std::size_t at = 8192; at < 12288; ++at) arrays.gain.values[at] = 0.03;
+    if (kind == GainStages::agipd) arrays.threshold = drawn(shape, 2, 9000, 16000);
+    const Bytes constants = imported(shape, std::move(arrays));
+    const auto corrector = [&](SimdPath path) {
+      return Corrector(shape, 0, constants, Processing::photons, {5000, false, 16383},
+                       {.regions = {{"some", 0, 160, 3, 9, 100}}}, path);
+    };
+    std::mt19937 random(shape.stages());
+    std::vector<std::vector<std::uint16_t>> words(24), wanted(24), photons(24);
+    std::vector<RawFrame> frames;
+    std::vector<FrameSums> sums;
+    for (unsigned i = 0; i < words.size(); ++i) {
+      words[i] = usual_frame(shape, random);
+      wanted[i].resize(i % 5 == 0 ? 0 : pixels);
+      photons[i].resize(wanted[i].size());
+      const unsigned cell = i == 7 ? 9 : i / 20;  // The constants lack cell 9.
+      frames.push_back({std::as_bytes(std::span(words[i])), 0, cell, {}, {}, photons[i]});
+      sums.push_back(
+          corrector(SimdPath::portable).correct(frames[i].words, 0, {}, wanted[i], cell));
+    }
+    for (const SimdPath path : simd_paths()) {
+      for (auto& counts : photons) std::ranges::fill(counts, 12345);
+      EXPECT_EQ(corrector(path).correct_together(frames), sums) << simd_path_name(path);
+      EXPECT_TRUE(photons == wanted) << simd_path_name(path);
+    }
+  }
+}
+
 TEST(StageMaps, AMaskDestroysNoGain) {
   const Shape shape{1, 2, 4, 4, GainStages::jungfrau};
   FloatPlanes mask{2, 1, 16, std::vector<float>(32)};
@@ -148,7 +190,6 @@ TEST(BadCells, AreMaskedOnlyInTheirOwnFrames) {
   const Bytes constants = constants_with_bad_cells(shape);
   const Corrector corrector(shape, 0, constants, Processing::offset, {.common_mode = false}, {});
   const std::vector<std::uint16_t> frame(64, 5660);
-  const std::vector<std::int16_t> differences(64, 660);
   std::vector<std::uint16_t> photons(64);
   for (unsigned position = 0; position < shape.frames; ++position) {
     std::vector<std::uint32_t> mask(64);
@@ -158,9 +199,6 @@ TEST(BadCells, AreMaskedOnlyInTheirOwnFrames) {
     EXPECT_EQ(corrector.correct(std::as_bytes(std::span(frame)), position).lit, good);
     EXPECT_EQ(corrector.correct(std::as_bytes(std::span(frame)), position, {}, photons).lit, good);
     EXPECT_EQ(std::ranges::count(photons, 10), good);
-    const auto meter = DifferenceMeter::for_plan(corrector.plan());
-    const auto bad = bad_cells_in(shape, constants, position);
-    EXPECT_EQ(meter.value().measure(std::as_bytes(std::span(differences)), bad).lit, good);
   }
 }
 

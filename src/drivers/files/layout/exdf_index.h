@@ -26,7 +26,7 @@ struct ExdfSource {
 };
 
 // Of the trains whose time is in their verdict, and not that of the run's beat.
-using TrainTimes = std::map<TrainId, WallTime>;
+using TriggerTimes = std::map<TrainId, WallTime>;
 
 // Makes a dataset whose `properties` map it onto others of the same file.
 void create_view(hid_t group, const char* name, hid_t type, std::span<const hsize_t> extent,
@@ -35,6 +35,6 @@ void create_view(hid_t group, const char* name, hid_t type, std::span<const hsiz
 // Writes the groups METADATA and INDEX, which every EXDF file has.
 void write_exdf_index(hid_t file, RangeKey sequence, const RunSettings& run,
                       const RunLabels& labels, const std::vector<std::uint64_t>& trains,
-                      const TrainTimes& times, const std::vector<ExdfSource>& sources);
+                      const TriggerTimes& times, const std::vector<ExdfSource>& sources);
 
 }  // namespace trainline

@@ -6,27 +6,13 @@
 #include <utility>
 
 #include "files/names.h"
-#include "files/store/folder_flags.h"
+#include "files/store/file_flags.h"
 #include "files/store/seal.h"
 
 namespace trainline {
 namespace {
 
 namespace fs = std::filesystem;
-
-// Changes that are this close together can leave a folder with the same time of change.
-constexpr std::chrono::seconds kCoarsestFileTime{2};
-
-// A folder that is absent has no entries.
-fs::directory_iterator entries_of(const fs::path& folder) {
-  std::error_code error;
-  fs::directory_iterator entries(folder, error);
-  if (error && error != std::errc::no_such_file_or_directory &&
-      error != std::errc::not_a_directory) {
-    throw fs::filesystem_error("cannot list", folder, error);
-  }
-  return entries;
-}
 
 // Anybody's file may have a module's name. One that cannot be read counts as the node's.
 // `proof` is the last that was the node's, which is not read again.
@@ -120,6 +106,11 @@ LabelFile<RunLabel>& RunFolders::label_file(RunId run) {
   return labels_.try_emplace(run, path(run)).first->second;
 }
 
+FolderIndex& RunFolders::index(RunId run) {
+  const std::scoped_lock lock(indexes_mutex_);
+  return indexes_.try_emplace(run, path(run), run).first->second;
+}
+
 void RunFolders::set_label(RunId run, const RunLabel& label) {
   {
     const std::scoped_lock lock(mutex_);
@@ -132,7 +123,7 @@ void RunFolders::remove(RunId run) {
   std::vector<fs::path> flags;  // That an earlier process left.
   for (const auto& file : entries_of(path(run))) {
     if (parse_file_name(run, file.path().filename().native())) return;
-    if (FolderFlags::is_a_flag(file)) flags.push_back(file);
+    if (FileFlags::is_a_flag(file)) flags.push_back(file);
   }
   for (const fs::path& flag : flags) fs::remove(flag);
   fs::remove(path(run) / kLabelName += ".part");

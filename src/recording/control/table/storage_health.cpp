@@ -7,6 +7,8 @@
 #include <ranges>
 #include <vector>
 
+#include "control/delays/diagnosis.h"
+
 namespace trainline {
 namespace {
 
@@ -25,6 +27,7 @@ constexpr Duration kRemembered = 1min;
 constexpr Duration kReturnTogether = 2s;
 constexpr int kDipPerQueue = 4;  // Times the wait in the sound nodes' queues.
 constexpr double kProbingPerS = 0.05;
+constexpr double kIdleProbingPerS = 0.12;  // While no piece queues for the node.
 constexpr double kSlower = 0.95;
 constexpr double kMuchSlower = 0.85;
 constexpr double kWorthARelief = 1.05;  // Times less strain.
@@ -216,8 +219,8 @@ void StorageHealth::follow_trial(unsigned node, const Means& recent, Duration be
   const double taken = pace_of(node).taken_bytes_per_s;
   // Spare pieces come at a whole share. The others' intake overstates that, if they need more
   // parity without this node.
-  const bool keeps_up =
-      given_spare_pieces_.contains(node) && recent.at(node) <= longest_without_queue(recent);
+  const bool has_queue = recent.at(node) > longest_without_queue(recent);
+  const bool keeps_up = given_spare_pieces_.contains(node) && !has_queue;
   if (keeps_up || taken >= kNearlyAll * share) {
     standing.passed += beam_time;
   } else if (recent.at(node) < kNearlyAll * *others) {
@@ -225,7 +228,8 @@ void StorageHealth::follow_trial(unsigned node, const Means& recent, Duration be
   } else {
     // That it took less than a share is no weakness if it was only given less.
     if (pace_of(node).bytes_per_s < kAmple * share) standing.failed += beam_time;
-    standing.bytes_per_s *= 1 + kProbingPerS * to_seconds(beam_time);
+    standing.bytes_per_s *=
+        1 + (has_queue ? kProbingPerS : kIdleProbingPerS) * to_seconds(beam_time);
   }
   if (standing.failed > kLongestWeakness) standing.strikes = std::max(standing.strikes, 2U);
 }
@@ -299,7 +303,9 @@ void StorageHealth::strike(unsigned node, bool was_measured) {
   // A node that is absent half of the time is of no use, however fast it is in between.
   standing.bytes_per_s = was_measured && relative_speed(node) > 0 ? pace.bytes_per_s : 0;
   // A silent node's last report is from before its trouble, so it keeps the cause that it had.
-  if (standing.strikes == 1 || relative_speed(node) > 0) standing.limp = measured_cause(node);
+  // But one that pauses is silent whenever it is late, and has told of its pauses in between.
+  if (standing.strikes == 1 || relative_speed(node) > 0 || pace.bottleneck == Limp::pauses)
+    standing.limp = measured_cause(node);
   if (!was_measured) standing.limp = standing.away_for.value_or(standing.limp);
   enter(standing, Phase::relieved);
 }
@@ -307,6 +313,7 @@ void StorageHealth::strike(unsigned node, bool was_measured) {
 Limp StorageHealth::measured_cause(unsigned node) const {
   const Limp reported = pace_of(node).bottleneck;
   const Duration disk_was_slower = standings_.at(node).disk_was_slower;
+  if (waits_for_cpu(node, view_)) return Limp::cpu;
   if (reported == Limp::pauses || disk_was_slower == 0ns) return reported;
   return disk_was_slower > 0ns ? Limp::disk : Limp::link;
 }

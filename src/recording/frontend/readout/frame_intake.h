@@ -1,0 +1,94 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+#include "frontend/readout/readout_group.h"
+#include "processing/module/module_encoder.h"
+#include "sources/source.h"
+
+namespace trainline {
+
+// Puts each train's frames in order on the source's thread, and queues the finished train for the
+// front-end's thread. It changes no pixel and copies none.
+class FrameIntake final : public Intake {
+ public:
+  struct ReadTrain {
+    enum class Outcome : std::uint8_t { whole, failed, skipped };
+    Outcome outcome{};
+    TrainId train{};
+    std::optional<RunId> run;       // Whose window held the train when it began.
+    std::vector<ReadFrame> frames;  // Of a failed train, those before the first that is missing.
+    ReadoutFault fault;             // Of a failure.
+    Sighting sighting;
+    GainMode mode;  // These two are as in Sending.
+    FramePattern pattern;
+    std::optional<TrainId> previous;  // Delivered before it, with no interruption between them.
+  };
+
+  // `on_delivery` is called on the source's thread. Within a run it is called only for the last
+  // train of each ReadoutGroup, so the front-end must also collect once in each group's time.
+  FrameIntake(const DetectorConfig& detector, std::function<void()> on_delivery);
+
+  static std::size_t slot_bytes(const Shape& shape);
+
+  // For the front-end's thread.
+  // A train belongs to the first that has it.
+  void set_windows(std::vector<Demand::Window> windows);
+  std::deque<ReadTrain> collect();
+
+  std::optional<Slot> take_slot() override;
+  void give_back(Slot slot) override;
+  void commit(Slot slot, TrainId train, unsigned first_frame, unsigned frames) override;
+  void begin_train(TrainId train) override { open(train); }
+  void expect_frames(TrainId train, unsigned frames) override;
+  using Intake::fail_train;
+  void fail_train(TrainId train, const ReadoutFault& fault) override;
+  void describe_train(TrainId train, const Sighting& sighting) override {
+    open(train).sighting = sighting;
+  }
+  void forget_train(TrainId train) override;
+  void note_interruption() override { previous_.reset(); }
+  void skip_train(TrainId train) override;
+
+ private:
+  struct SlotState {
+    Bytes room;  // What committed frames have left of its buffer.
+    bool is_free = true;
+  };
+  struct OpenTrain {
+    std::optional<RunId> run;
+    std::uint64_t order = 0;  // In which trains were begun.
+    std::vector<ReadFrame> frames;
+    std::map<unsigned, ReadFrame> early;  // By position. They wait for those before them.
+    Sighting sighting;
+    unsigned expected = 0;  // Frames.
+  };
+
+  OpenTrain& open(TrainId train);
+  void give_up_on_oldest();
+  void deliver(TrainId train, ReadTrain::Outcome outcome, const ReadoutFault& fault = {});
+
+  const Shape shape_;
+  const std::size_t most_queued_;
+  const ReadoutGroup group_;
+  const std::function<void()> on_delivery_;
+
+  // The source's.
+  std::vector<SlotState> slots_;
+  std::vector<unsigned> free_;  // The last one freed is used first.
+  std::map<TrainId, OpenTrain> open_;
+  std::uint64_t trains_begun_ = 0;
+  std::optional<TrainId> previous_;
+
+  std::mutex mutex_;  // Guards the rest.
+  std::vector<Demand::Window> windows_;
+  std::deque<ReadTrain> queue_;
+};
+
+}  // namespace trainline

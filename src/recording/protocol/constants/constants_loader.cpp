@@ -1,0 +1,117 @@
+#include "protocol/constants/constants_loader.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "catalog/dark_runs.h"
+
+namespace trainline {
+namespace {
+
+constexpr Duration kRetryAfter = 30ms;
+constexpr unsigned kAtOnce = 8;  // They come from different storage nodes.
+
+}  // namespace
+
+void ConstantsLoader::on_tick(RunId also) {
+  std::set<RunId> wanted;
+  if (also != RunId{}) wanted.insert(also);
+  in_use_ = choice_.get();
+  if (in_use_ != RunId{}) wanted.insert(in_use_);
+  for (const RunId run : catalog_.open_runs()) {
+    const RunSettings& settings = catalog_.find(run)->settings;
+    if (settings.shape != shape_) continue;
+    if (settings.needs_constants()) wanted.insert(settings.dark_run);
+    const Run* measuring = catalog_.find(settings.measured_with);
+    if (measuring != nullptr && why_unusable(*measuring).empty()) wanted.insert(measuring->id);
+  }
+  std::erase_if(sets_, [&](const auto& entry) { return !wanted.contains(entry.first); });
+  for (const RunId dark : wanted) sets_[dark].modules.resize(shape_.modules);
+  load_next();
+}
+
+bool ConstantsLoader::is_done() const {
+  return loading_ == 0 && std::ranges::all_of(sets_ | std::views::keys,
+                                              [this](RunId dark) { return find(dark) != nullptr; });
+}
+
+const std::vector<Piece>* ConstantsLoader::find(RunId dark_run) const {
+  const auto found = sets_.find(dark_run);
+  return found != sets_.end() && found->second.loaded == modules_ ? &found->second.modules
+                                                                  : nullptr;
+}
+
+void ConstantsLoader::load_next() {
+  if (host_.now() < resume_at_) return;
+  for (auto& [id, set] : sets_) {
+    const Run* dark = catalog_.find(id);
+    if (set.loaded == modules_ || dark == nullptr || !dark->has_constants()) continue;
+    const StorageSet nodes = dark->placement(RangeKey::kConstants)->nodes;
+    for (unsigned tried = 0; tried < shape_.modules && loading_ < kAtOnce; ++tried) {
+      const unsigned module = turn_++ % shape_.modules;
+      if (!(modules_ - set.loaded - set.loading).contains(module)) continue;
+      set.loading.insert(module);
+      ++loading_;
+      load({constants_key(id, module), dark->constants[module].digest},
+           constants_holders(dark->settings, nodes, module));
+    }
+  }
+}
+
+// The cache is used from the source pool, which a builder has no other work for.
+void ConstantsLoader::load(const PieceInfo& wanted, StorageSet holders) {
+  if (cache_ == nullptr) return fetch(wanted, holders);
+  struct Lookup {
+    std::optional<Bytes> bytes;
+    bool must_fetch = false;
+  };
+  const auto lookup = std::make_shared<Lookup>();
+  host_.offload(
+      Host::Pool::source,
+      [lookup, wanted, cache = cache_] {
+        lookup->bytes = cache->find(wanted.key, wanted.digest);
+        lookup->must_fetch = !lookup->bytes && cache->volunteer(wanted.key, wanted.digest);
+      },
+      [=, this](const std::exception_ptr& error) {
+        if (error || lookup->must_fetch) {
+          fetch(wanted, holders);
+        } else {
+          finish(wanted, lookup->bytes);
+        }
+      });
+}
+
+void ConstantsLoader::fetch(const PieceInfo& wanted, StorageSet holders) {
+  reader_.copy(wanted.key, wanted.digest, holders, [=, this](std::optional<Piece> fetched) {
+    if (!fetched) return finish(wanted, std::nullopt);
+    if (cache_ == nullptr) return finish(wanted, fetched->bytes);
+    // If the cache cannot take them, as on a full disk, this builder keeps its own copy.
+    const auto piece = std::make_shared<Piece>(std::move(*fetched));
+    host_.offload(
+        Host::Pool::source,
+        [piece, cache = cache_] {
+          cache->put(*piece);
+          piece->bytes = cache->find(piece->info.key, piece->info.digest).value_or(piece->bytes);
+        },
+        [=, this](const std::exception_ptr& /*error*/) { finish(wanted, piece->bytes); });
+  });
+}
+
+void ConstantsLoader::finish(const PieceInfo& wanted, const std::optional<Bytes>& bytes) {
+  --loading_;
+  const unsigned module = wanted.key.part.index;
+  const auto set = sets_.find(wanted.key.range.run);
+  const Run* dark = catalog_.find(wanted.key.range.run);
+  if (set != sets_.end()) set->second.loading.erase(module);
+  if (!bytes || set == sets_.end() || dark == nullptr || module >= dark->constants.size() ||
+      dark->constants[module].digest != wanted.digest) {
+    resume_at_ = host_.now() + kRetryAfter;
+    return;
+  }
+  set->second.modules[module] = {wanted, *bytes};
+  set->second.loaded.insert(module);
+  load_next();
+}
+
+}  // namespace trainline

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "protocol/constants/constants_cache.h"
+#include "protocol/mirror/dark_in_use.h"
+#include "protocol/survey/range_reader.h"
+
+namespace trainline {
+
+// Keeps loaded the constants of the dark run in use, and of every run that is still open.
+class ConstantsLoader {
+ public:
+  // It loads only those of `modules`. `cache` may be null.
+  ConstantsLoader(Host& host, const Catalog& catalog, RangeReader& reader, ConstantsCache* cache,
+                  const Shape& shape, ModuleSet modules)
+      : host_(host),
+        catalog_(catalog),
+        reader_(reader),
+        cache_(cache),
+        shape_(shape),
+        modules_(modules) {}
+
+  // `also` is one more dark run that is wanted.
+  void on_tick(RunId also = {});
+  [[nodiscard]] bool is_done() const;
+  // The catalog's run numbers may mean other runs now.
+  void forget_all() { sets_.clear(); }
+
+  // By module. Null until all are loaded.
+  [[nodiscard]] const std::vector<Piece>* find(RunId dark_run) const;
+  // The dark run in use, once its constants are loaded.
+  [[nodiscard]] RunId newest_loaded() const { return find(in_use_) == nullptr ? RunId{} : in_use_; }
+  void on_command(const Command& command) { choice_.on_command(command); }
+
+ private:
+  struct Set {
+    std::vector<Piece> modules;
+    ModuleSet loaded;
+    ModuleSet loading;
+  };
+
+  void load(const PieceInfo& wanted, StorageSet holders);
+  void fetch(const PieceInfo& wanted, StorageSet holders);
+  void finish(const PieceInfo& wanted, const std::optional<Bytes>& bytes);
+  void load_next();
+
+  Host& host_;
+  const Catalog& catalog_;
+  RangeReader& reader_;
+  ConstantsCache* cache_;
+  Shape shape_;
+  ModuleSet modules_;
+  DarkInUse choice_{catalog_, shape_};
+  std::map<RunId, Set> sets_;
+  RunId in_use_{};
+  unsigned turn_ = host_.self().index;  // Builders start at different modules.
+  unsigned loading_ = 0;
+  Instant resume_at_{};
+};
+
+}  // namespace trainline
