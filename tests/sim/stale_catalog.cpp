@@ -163,9 +163,29 @@ void recover(Hall& hall, StorageSet without) {
   if (!recovered && !hall.world.failed()) hall.world.fail("`recover` does not bring the hall back");
 }
 
+namespace {
+
+constexpr unsigned kMostRepeats = 5;
+
+// As the command line does, since the log may fail an append.
+void propose_until_taken(Hall& hall, const GiveUp& command, unsigned repeats) {
+  hall.client().mirror().propose({command});
+  if (repeats == 0) return;
+  hall.world.after(2s, [&hall, command, repeats, open = hall.catalog().open_runs()] {
+    const auto still_waits = [&](RunId id) {
+      return open.contains(id) && !hall.catalog().find(id)->gives_up;
+    };
+    if (std::ranges::any_of(hall.catalog().open_runs(), still_waits)) {
+      propose_until_taken(hall, command, repeats - 1);
+    }
+  });
+}
+
+}  // namespace
+
 void give_up(Hall& hall) {
   hall.world.note("the operator gives up");
-  hall.client().mirror().propose({GiveUp{.at = hall.world.wall()}});
+  propose_until_taken(hall, GiveUp{.at = hall.world.wall()}, kMostRepeats);
 }
 
 bool asks_to_give_up(Hall& hall) { return advises(hall, "--give-up"); }
