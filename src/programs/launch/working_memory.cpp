@@ -50,7 +50,7 @@ std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
   if (self.role == Role::frontend) {
     // The trains that are being read out and encoded. Those of a detector with its own IDs are also
     // kept until their verdicts, or between runs for the buffer's time.
-    const std::size_t slots = config.detector.slots();
+    const std::size_t slots = std::min(config.detector.slots(), config.detector.room());
     const std::size_t read = config.detector.gives_train_ids()
                                  ? slots + 1
                                  : std::min(slots + 1, 2 * ReadoutGroup(config.detector).trains());
