@@ -42,3 +42,38 @@ So storage only ever gets the run's own form, and no reader has to tell raw fram
 
 Building a train again after a late retuning was to be deleted. It stays, as 12 lines: without it a change that takes one to two
 seconds to commit would find frames dropped, which the manual rules out.
+
+## Figures
+
+`bench/udp` with one module of measured JUNGFRAU frames, on four cores of a machine with a load of 50 to 110, and with files in memory.
+Release 0.6.0 was built with `-O3`, and the new code with `-O1` off the byte path. The new build also has the tiled correction and the
+new codes, so this is not the gain of encoding once by itself. The load about doubles every figure, so compare only along a row.
+
+| Run | 0.6.0, CPU-s/GB | Now | p99 to saved: 0.6.0; now (s) |
+|---|---|---|---|
+| `offset`, 400 Hz, two runs | 6.9, 8.3 | 5.8, 6.1 | 0.54, 0.95; 0.26, 0.23 |
+| `photons`, 400 Hz, two runs | 6.8, 6.8 | 3.4, 4.0 | 0.47, 0.32; 0.18, 0.19 |
+| `offset`, 600 Hz, pixels unchecked | 7.3, and it fell behind | 5.1 | 2.07; 0.67 |
+
+The hall's peak memory was 2.6 to 3.7 GB before, and 2.6 to 7.5 GB now. In the largest run the front-end had 3.3 GB, which includes
+its intake's 1.3 GB, and the storage nodes 3.5 GB. Why storage takes so much has not been looked into.
+
+## What it costs
+
+- A `raw` or dark run is sent as it is stored. The synthetic detector's shrinks by 1.57.
+- Raw frames wait in memory for their job. A detector with its own IDs may have a train taken back from a run that was stopped, for
+  the next run. A lossless fragment is decoded for that, but a `photons` run must keep the raw frames until the verdict.
+- Builders still load the constants in use. Loading them only on demand would make every builder fetch them under beam, just when a
+  front-end has restarted without its own.
+
+## Wrong guesses
+
+- A train whose counts are of another tuning first got notes without spot counts. The simulator's checker saw only missing spots, but
+  the file layout refuses such notes, so the whole run could not be fetched. The counts are now stored as unknown.
+- Three simulated tests failed, and none for the encoding's logic. Each had depended on its seed:
+
+| Test | Cause | Done |
+|---|---|---|
+| A storage node that recovers takes its share again | Its share grew by 5% a second even with no queue. 1 seed in 40 failed before, and 2 in 21 after | It grows by 12% a second while nothing queues. Going by the node's own measure of its speed did not help |
+| Trains that need seconds to enter a builder are not late | Two builders had measured their links before the test capped them, and took three trains at once. Those were truly late | The test restarts its builders |
+| Giving up closes a run | The simulated operator gave the order once, and the log lost it | It repeats the order, as the command line does |
