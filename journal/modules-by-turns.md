@@ -45,7 +45,7 @@ The verdicts, placements and files are of the old format, and no reader changed.
 | Two nodes at a third of their speed, with turns | 1.26, 1.88, 2.04 | 1.01 | 1.10 | 2.1 |
 | Links spread over a factor of two, before | 1.93, 2.62, 2.66 | 1.35 | 1.40 | 0.01 |
 | With turns, in their first form | 1.36, **3.13**, 3.23 | 1.06 | 1.26 | 0.97 |
-| With turns from a strain of 0.9 | 1.34, 1.75, 2.00 | 1.00 | 1.26 | 0.01 |
+| With turns from a strain of 0.9 among many slow nodes | 1.33, 1.70, 2.10 | 1.00 | 1.25 | 0.08 |
 
 Bright frames on 10 Gbit/s, through the four losses and with turns from 0.9, gave 1.26, 1.76 and 2.48 W, and were sealed after 1.74 W. No run lost a train.
 
@@ -62,8 +62,20 @@ A loss late in the last range still takes many W to seal, since that much has to
 | Four files for a module are enough | With half of the nodes twice as fast, the moves ran out in mid-range: a backlog of 24 trains | A long backlog may use all six: 13 trains |
 | Turns are needed only above a strain of 1 | On uneven links, a queue from the first seconds never drained | From 0.9. In a hall of 24, p99 went from 2.18 to 2.04 W |
 | Then 0.9 is right everywhere | A healthy hall of 8 nodes moved modules, and a node that had recovered did not get its share back: 13 scripted cases failed | From 0.9 only where more than two nodes are slow |
+| The newest table tells whether turns are needed | A stint that was still to come looked easy, so it was taken back and planned again, every 12 ms. Modules returned to nodes that they had left, and sealing moved up to 27 pieces | The present table is asked too: at most 8 pieces in 24 seeds |
+
+The rows of the full hall above are from before that last change.
 
 ## What stands in the way on uneven links
+
+**The aims are missed** on the harder links. These are in a hall of 24 modules, with no loss, and with the last change:
+
+| Links | Before: p50, p99, slowest (W) | With turns | Sealed (W), before; with turns |
+|---|---|---|---|
+| Half of them twice as fast as the rest | 3.52, 5.70, 5.97 | 2.63, 4.19, 4.83 | 0.08; 2.8 |
+| Each changes its speed about every 5 W | 1.48, 2.60, 2.98 | 1.57, 2.73, 3.06 | 0.05; 3.2 |
+
+So turns gain nothing on varying links, and make sealing slower there. A form that believed every measured speed gave a p99 of 2.97 and 2.24 W, but moved modules in a healthy hall.
 
 A node whose share is 95% to 105% of its link is hardly noticed. In the hall of 24, trains took up to 1.2 W from their last fragment to their verdict, while the median node's measured wait was 0.00 s and the slowest's 0.06 to 0.22 s.
 The likely cause is that `StorageTimer` leaves out all time in which the builder's own link is busy, and a builder's link is busy for a whole W. So such a node shows no queue, and its speed is put 15% too high.

@@ -56,6 +56,7 @@ TEST_P(ModulesByTurns, ALostNodesModuleDelaysNoTrainAndIsSealedWhereItLands) {
   EXPECT_LT(longest_wait(run), 1500ms);
   EXPECT_LT(world.now() - decided, 1s);
   EXPECT_LT(moved_pieces(), 0.1 * kTrains);
+  EXPECT_LT(run.tables.back().revision, kTrains / 2);
   EXPECT_TRUE(reads_back(run));
 }
 

@@ -128,9 +128,16 @@ std::vector<StorageTable> TablePlanner::next_tables(const Run& run) {
   const StorageTable& newest = run.tables.back();
   const std::optional<StorageTable> wanted = plan(run, newest, false);
   if (wanted && !run.all_decided()) {
-    if (const std::optional<Turns> turns = turns_instead_of(*wanted, run, health_.patients())) {
-      return next_stints(run, *turns, *wanted);
+    std::optional<Turns> turns = turns_instead_of(*wanted, run, health_.patients());
+    // A stint that is still to come may seem to need no successor. But without turns it would be
+    // taken back, and then be planned again, without end.
+    const StorageTable& present = *run.table_at(present_train(run));
+    if (!turns && &present != &newest) {
+      if (const std::optional<StorageTable> instead = plan(run, present, false)) {
+        turns = turns_instead_of(*instead, run, health_.patients());
+      }
     }
+    if (turns) return next_stints(run, *turns, *wanted);
   }
   return list(next_table(run, wanted));
 }
