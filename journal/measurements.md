@@ -504,7 +504,7 @@ On the Zen 5. Correction was timed while it was busy.
 |---|---|---|
 | Subtract, compress and checksum, one core, cold data | `bench_codec` | AVX-512: 5.7 GB/s, at 2.31 to 1. AVX2: 3.9, or 2.8 on the Zen 3. ISA-L: 0.34 to 0.43 at 2.04 |
 | The same for raw, drifting, bright, flickering, random or small frames, and trains of one frame | `bench_codec` | AVX-512: 3.9 (flickering) to 5.7 GB/s. AVX2: 2.8 to 5.1, or 1.9 to 4.1 on the Zen 3, so mostly under the 4 aimed for. Raw compresses 1.57 to 1 |
-| [Packing](../docs/architecture/front-ends.md#packing) on a front-end, with checksums, one core of a busy machine | `bench_packing` | 8 to 11 GB/s with AVX-512, and 8 to 10 with AVX2. Noise passes at 19 to 21 |
+| [Packing](packing.md) on a front-end, with checksums, one core of a busy machine | `bench_packing` | 8 to 11 GB/s with AVX-512, and 8 to 10 with AVX2. Noise passes at 19 to 21 |
 | 16+3 parity, one core, in frames covered | `bench_codec` | 30 to 36 GB/s from memory, as a builder does it; 177 with the pieces in cache |
 | Full correction with hit finding, one core | `bench_processing` | AVX-512 3.7 to 3.8 GB/s, AVX2 2.7 to 3.6, portable 0.6. Measuring an `offset` run adds 0.023 to 0.034 CPU-s per GB |
 | [Finding spots](../docs/guide/spots.md) in uint16 counts, one core of a busy machine, without the correction | `bench_spots FILE COLUMNS` | AVX-512: 1.9 to 2.3 GB/s for blanks, and 1.2 to 1.4 for measured hits. AVX2: 1.4 to 1.7, and 0.9 to 1.0. The quicker threshold of DIALS 3.26: 0.11 to 0.12 |
