@@ -47,7 +47,9 @@ char* map(int fd, int protection) {
   return room;
 }
 
-char* filled(int fd) { return static_cast<char*>(memset(map(fd, PROT_READ | PROT_WRITE), 1, kBytes)); }
+char* filled(int fd) {
+  return static_cast<char*>(memset(map(fd, PROT_READ | PROT_WRITE), 1, kBytes));
+}
 
 void connect_pair(bool tcp, int ends[2]) {
   if (!tcp) return need(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0, "socketpair");
