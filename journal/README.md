@@ -166,6 +166,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [What the fixes after 0.3.1 cost the main job](cost-of-the-fixes.md) | A record |
 | [Where the main job's time goes](where-the-time-goes.md) | A record |
 | [The main job at full size: release 0.6.0](full-size-0.6.0.md) | A record |
+| [Where the time goes after encoding once](after-encoding-once.md) | A record |
 
 ## Checks and the build
 

@@ -32,7 +32,7 @@ A larger buffer must not make the hall slower to react. With 56 modules on fast 
 ## What it gains
 
 In the simulator, 12 modules on links that need twice `buffer_s` for a train lose nothing, also when a builder dies.
-When nine builders in ten turn slow at once, the brief's hall loses trains with a fixed buffer of 2 s, and none with the default (five seeds).
+When nine builders in ten turn slow at once, the default hall loses trains with a fixed buffer of 2 s, and none with the default (five seeds).
 
 ## What it does not cure
 

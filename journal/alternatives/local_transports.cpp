@@ -42,7 +42,8 @@ double cpu_ms() {
 char* map(int fd, int protection) {
   auto* room = static_cast<char*>(mmap(nullptr, kBytes + kHuge, 0, MAP_PRIVATE | MAP_ANON, -1, 0));
   room += -reinterpret_cast<std::size_t>(room) % kHuge;
-  mmap(room, kBytes, protection, MAP_FIXED | (fd < 0 ? MAP_PRIVATE | MAP_ANON : MAP_SHARED), fd, 0);
+  const int flags = MAP_FIXED | (fd < 0 ? MAP_PRIVATE | MAP_ANON : MAP_SHARED);
+  room = static_cast<char*>(mmap(room, kBytes, protection, flags, fd, 0));
   madvise(room, kBytes, MADV_HUGEPAGE);
   return room;
 }
@@ -113,7 +114,8 @@ void measure(const std::string& way, std::size_t size) {
       }
       send(ends[1], &note, 1, 0);
     }
-    if ((done += size) == kBytes || done == kPasses * kBytes) {
+    done += size;
+    if (done == kBytes || done == kPasses * kBytes) {
       times[(receiver == 0) + 2 * (done != kBytes)] = cpu_ms() - began;
       began = cpu_ms();
     }

@@ -91,9 +91,10 @@ struct ExpectedSpots {
 };
 
 // What is wrong with the piece's notes, or null. `first` are those of the train's first module.
-const char* flaw_in_notes(const RunSettings& settings, TrainId train, unsigned module,
+const char* flaw_in_notes(const Run& run, TrainId train, unsigned module,
                           const Bytes& piece, const std::vector<Spot>& spots,
                           std::optional<FrameNotes>& first) {
+  const RunSettings& settings = run.settings;
   const PieceIndex index = read_piece_index(piece.span(), piece.size()).value();
   const std::optional<Annex> annex = read_annex(piece, index);
   if (!annex || annex->notes.reasons.size() != settings.frames()) return "no notes";
@@ -106,7 +107,7 @@ const char* flaw_in_notes(const RunSettings& settings, TrainId train, unsigned m
   }
   // Counts that a front-end made with another tuning cannot be searched again.
   const bool is_unsearched =
-      settings.processing == Processing::photons &&
+      settings.processing == Processing::photons && !run.tunings.empty() &&
       std::ranges::count(notes.counts, UINT16_MAX) == settings.frames() &&
       std::ranges::count(notes.reasons, FrameReason::tuning_in_doubt) == settings.frames();
   if (is_unsearched ? !notes.spots.empty()
@@ -223,7 +224,7 @@ void Checker::check_frames(const Run& run, const Train& train) {
     const Bytes& piece = train.pieces[module];
     const char* what = flaw(piece, frames[module], kept, applied[module]);
     if (what == nullptr && settings.has_frame_notes()) {
-      what = flaw_in_notes(settings, verdict.train, module, piece, spots.by_module[module], notes);
+      what = flaw_in_notes(run, verdict.train, module, piece, spots.by_module[module], notes);
     }
     if (what != nullptr) {
       return world_.fail("module {} of {} has {}", module, name, what);

@@ -440,12 +440,12 @@ class Scenario {
     }
   }
 
-  // Makes builders or storage too slow for the beam.
+  // Makes one role too slow for the beam.
   void overload(Duration span) {
     const Duration period = hall_.config.detector.beat.period;
     const Duration cost = random_.between(period / 2, period * 6);
-    const Role role = random_.pick({Role::builder, Role::storage});
-    const auto field = role == Role::builder ? &Machine::compute_delay : &Machine::disk_delay;
+    const Role role = random_.pick({Role::frontend, Role::builder, Role::storage});
+    const auto field = role == Role::storage ? &Machine::disk_delay : &Machine::compute_delay;
     const auto set = [this, role, field](Duration delay) {
       world_.note("FAULT each {} job takes {} s more", role_name(role), to_seconds(delay));
       for (unsigned index = 0; index < hall_.config.count(role); ++index) {
@@ -554,7 +554,7 @@ class Scenario {
     if (!is_over()) {
       world_.fail("one lasting fault keeps a run from finishing");
     }
-    if (!finished() && schedule_.persists() && is_below_floor()) {
+    if (!finished() && schedule_.persists() && is_below_floor() && random_.percent(50)) {
       hall_.wait(hall_.config.detector.beat.period * trains);
       outlast_the_patience(hall_, storing(), [this] { schedule_.relent(); });
       return false;

@@ -104,9 +104,10 @@ void HostedDevice::adopt(SettingsStore::Values missed) {
   services_.executor.post(strand_, [this, missed = std::move(missed)] { adopt_when_idle(missed); });
 }
 
-// A driver that runs in spite of doubts has settings that can do no harm, and starts anew.
+// A driver that runs in spite of doubts has settings that can do no harm. It starts anew, but not
+// during a command, or under somebody's lock.
 void HostedDevice::adopt_when_idle(const SettingsStore::Values& missed) {
-  if (underway_) {
+  if (underway_ || (driver_ && !lock_.holder().empty())) {
     return services_.executor.post_after(1s, strand_, [this, missed] { adopt_when_idle(missed); });
   }
   const std::map<std::uint32_t, Value> shown = kept_.adopt(missed);

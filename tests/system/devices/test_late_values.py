@@ -59,6 +59,16 @@ def test_a_control_node_that_comes_back_undoes_no_later_setting(rig):
     assert motor.speed == 2
 
 
+def test_a_control_node_that_comes_back_changes_no_setting_under_a_lock(rig):
+    hall, motor = lose_disk_while_the_only_copy_is_away(rig)
+    motor.lock("scan", 3600)
+    hall.revive("control-0")
+    wait_for("the warning to go", lambda: not doubts_of_server(hall))
+    assert motor.speed == 2
+    motor.unlock()
+    await_value(motor, "speed", 3)
+
+
 def test_a_driver_that_waits_is_offered_the_value_that_came_back(rig):
     lab = Lab(rig)
     with lab.life(crashes=True):

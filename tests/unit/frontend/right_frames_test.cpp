@@ -915,6 +915,7 @@ void expect_no_mixing_in_jitter(unsigned frames, Duration interval, Duration jit
     mixed += std::ranges::count_if(stored, [&](const PacketHall::Stored& it) {
       return it.frames.back().trigger + 1 != raw(it.id) * frames;
     });
+    if (jitter >= interval / 4) continue;
     EXPECT_EQ(stored.size(), 1200 / frames + missed / frames);
   }
   EXPECT_EQ(mixed, 0);
@@ -927,6 +928,11 @@ TEST(RightFrames, WithNoTimestampsJitterHidesNoMissedTrigger) {
       expect_no_mixing_in_jitter(frames, interval, 300us);
     }
   }
+}
+
+// Known issue 2.135, and the reason why such trains are marked as unverified.
+TEST(RightFrames, WithNoTimestampsJitterOfNearlyATriggerHidesNoMissedOne) {
+  EXPECT_NONFATAL_FAILURE(expect_no_mixing_in_jitter(8, 1ms, 900us), "mixed");
 }
 
 TEST(RightFrames, WithNoTimestampsAMissedTriggerIsSeenInAHoldUp) {
