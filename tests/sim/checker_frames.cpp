@@ -91,9 +91,8 @@ struct ExpectedSpots {
 };
 
 // What is wrong with the piece's notes, or null. `first` are those of the train's first module.
-const char* flaw_in_notes(const Run& run, TrainId train, unsigned module,
-                          const Bytes& piece, const std::vector<Spot>& spots,
-                          std::optional<FrameNotes>& first) {
+const char* flaw_in_notes(const Run& run, TrainId train, unsigned module, const Bytes& piece,
+                          const std::vector<Spot>& spots, std::optional<FrameNotes>& first) {
   const RunSettings& settings = run.settings;
   const PieceIndex index = read_piece_index(piece.span(), piece.size()).value();
   const std::optional<Annex> annex = read_annex(piece, index);

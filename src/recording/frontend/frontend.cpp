@@ -92,7 +92,7 @@ void Frontend::describe(nlohmann::json& status) {
     warnings.emplace_back("it cannot keep up with the beam, so trains are being shed");
   const auto is_unclaimed = [this](TrainKey train) { return !buffer_.knows(train); };
   const std::size_t open_trains = buffer_.all().size() + buffer_.anteroom().size() +
-                                  std::ranges::count_if(digitizer_.encoding(), is_unclaimed);
+                                  std::ranges::count_if(digitizer_.on_their_way(), is_unclaimed);
   status.update({{"ready", mirror_.is_ready()},
                  {"stalled", digitizer_.stalled()},
                  {"warnings", warnings},
@@ -226,6 +226,7 @@ void Frontend::on_command(const Command& command) {
     if (decide->verdict.saved()) dispatcher_.on_saved(train, decide->verdict);
     buffer_.forget(train);
     verdicts_.remove(train);
+    digitizer_.on_verdict(decide->verdict);
   } else if (const auto* barrier = std::get_if<Barrier>(&command);
              barrier != nullptr && barrier->asks_frontends) {
     owes_report_ = true;
@@ -266,7 +267,7 @@ void Frontend::fill(Report& report) {
       report.frontend.lost_packets[train] = lost_packets;
     }
   }
-  for (const TrainKey train : digitizer_.encoding()) {
+  for (const TrainKey train : digitizer_.on_their_way()) {
     add_train(report.trains, train.train, Reason::none);
   }
   if (mirror_.in_contact()) verdicts_.report(report.trains);

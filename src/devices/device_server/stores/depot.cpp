@@ -13,7 +13,8 @@ namespace {
 constexpr Duration kRetryEvery = 200ms;
 constexpr std::size_t kMostLetterBytes = 16 << 20;
 constexpr std::size_t kAnswerBytes = 256 << 10;
-// An earlier one is asked for if this depot was away, and its deposit may arrive after a later one's.
+// An earlier one is asked for if this depot was away, and its deposit may arrive after a later
+// one's.
 constexpr std::int64_t kLivesKept = 4;
 
 constexpr int kFormat = 1;

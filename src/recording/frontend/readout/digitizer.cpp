@@ -100,8 +100,10 @@ Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Duration patien
                             note_fault(train, "gave an ID that is repeated or out of step");
                           }}),
       listening_since_(host.wall()),
+      probation_(host.self().index, detector.buffer / 5,
+                 std::bind_front(&Digitizer::on_encoded, this)),
       encoding_(host, {.encoder_for = std::bind_front(&Digitizer::encoder_for, this),
-                       .encoded = std::bind_front(&Digitizer::on_encoded, this)}),
+                       .encoded = std::bind_front(&Probation::add, &probation_)}),
       intake_(detector, [this, post = std::move(feed.post)] { post([this] { collect(); }); }),
       source_(std::move(feed.source)) {
   started_after_ = newest_train();
@@ -117,6 +119,7 @@ Duration Digitizer::advance() {
   if (state.behind) behind_at_ = host_.now();
   collect();
   ids_.advance(host_.now());
+  probation_.advance(host_.now());
   encoding_.run();
   state_ = state;
   read_through_ = state.delivered_through.value_or(newest_delivered_);
@@ -163,7 +166,7 @@ void Digitizer::on_claim(TrainKey train) {
 
 bool Digitizer::has_passed(TrainKey train) const {
   const auto found = shares_.find(train.run);
-  if (found == shares_.end() || encoding().contains(train)) return false;
+  if (found == shares_.end() || is_on_its_way(train)) return false;
   if (std::ranges::count(demand_.windows, train.run, &Demand::Window::run) == 0) return true;
   if (!detector_.gives_train_ids()) return train.train <= read_through_;
 
@@ -234,7 +237,7 @@ std::vector<std::pair<TrainId, ReadoutFault>> Digitizer::absent_trains() {
         std::min(run->last.value_or(kNoHorizon), std::max(so_far.through, run->newest_decided));
     const auto is_known = [&](TrainId train) {
       return !run->contains(train) || run->has_verdict(train) || buffer_.knows({run->id, train}) ||
-             encoding().contains({run->id, train});
+             is_on_its_way({run->id, train});
     };
     Share& share = shares_.at(id);
     std::erase_if(share.absent, is_known);
@@ -461,6 +464,8 @@ void Digitizer::on_believed(ReadTrain delivery, bool is_break) {
   if (trains_believed_++ == 0 || is_break) started_after_ = delivery.train - 1;
   const StepRecord::Entry entry =
       record_.add(delivery.train, delivery.sighting, clock_.time_of({}).time_since_epoch());
+  probation_.on_train(delivery.train, delivery.may_hide_pause,
+                      is_break || entry.evidence.restarted_at == delivery.train, host_.now());
   newest_delivered_ = delivery.train;
   newest_triggered_ = entry.triggered;
   believed_at_ = host_.now();
@@ -583,7 +588,7 @@ void Digitizer::take_into_run(TrainKey train, ReadTrain delivery, const Evidence
     ++bad_readouts_;
     if (!detector_.gives_train_ids()) warn(train.train, delivery.fault.cause);
   }
-  const bool is_encoding = encoding().contains(train);
+  const bool is_encoding = is_on_its_way(train);
   if (const Fragment* known = buffer_.find(train);
       is_encoding || (known != nullptr && !may_still_come(*known))) {
     // Builders may have begun on the first, or have been told that there is none.
@@ -654,10 +659,20 @@ void Digitizer::answer_peeks(const ReadTrain& delivery) {
   samples_.answer(delivery.train, delivery.frames, is_full ? FramePattern{} : delivery.pattern);
 }
 
+bool Digitizer::is_on_its_way(TrainKey train) const {
+  return encoding_.trains().contains(train) || probation_.held().contains(train);
+}
+
+std::set<TrainKey> Digitizer::on_their_way() const {
+  std::set<TrainKey> trains = encoding_.trains();
+  for (const auto& [train, held] : probation_.held()) trains.insert(train);
+  return trains;
+}
+
 bool Digitizer::lacks(TrainKey train) const {
   const Fragment* known = buffer_.find(train);
   return catalog_.open_runs().contains(train.run) && !catalog_.is_closed(train) &&
-         !encoding().contains(train) && (known == nullptr || may_still_come(*known));
+         !is_on_its_way(train) && (known == nullptr || may_still_come(*known));
 }
 
 void Digitizer::note_fault(TrainId train, std::string_view cause) {

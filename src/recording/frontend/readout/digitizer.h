@@ -13,6 +13,7 @@
 #include "frontend/readout/id_order.h"
 #include "frontend/readout/live_samples.h"
 #include "frontend/readout/module_recipes.h"
+#include "frontend/readout/probation.h"
 #include "frontend/readout/step_record.h"
 #include "protocol/hall_clock.h"
 
@@ -42,13 +43,14 @@ class Digitizer {
   void on_peek(NodeId builder, const Peek& peek);
   void on_beat(unsigned control, const ControlBeat& beat) { clock_.hear(control, beat); }
   void on_finding(const StepFinding& finding);
+  void on_verdict(const Verdict& verdict) { probation_.on_verdict(verdict); }
   // A builder asks for a train that is not in the buffer.
   void on_claim(TrainKey train);
 
   // Whether the train's moment has passed, so that it is either in the buffer or never will be.
   [[nodiscard]] bool has_passed(TrainKey train) const;
   // They have been read out, and are on their way to the buffer.
-  [[nodiscard]] const std::set<TrainKey>& encoding() const { return encoding_.trains(); }
+  [[nodiscard]] std::set<TrainKey> on_their_way() const;
   // Why a train that has passed is not in the buffer.
   [[nodiscard]] ReadoutFault why_absent(TrainKey train) const;
   // The trains that came while this front-end was up, but had yet to hear of their run.
@@ -136,6 +138,7 @@ class Digitizer {
   void let_go_of_frames(TrainKey train, const EncodingQueue::Encoded& encoded);
   [[nodiscard]] bool was_announced_too_late(TrainKey train) const;
   void answer_peeks(const ReadTrain& delivery);
+  [[nodiscard]] bool is_on_its_way(TrainKey train) const;
   [[nodiscard]] bool lacks(TrainKey train) const;
   void note_fault(TrainId train, std::string_view cause);
   void warn(TrainId train, std::string_view cause);
@@ -193,6 +196,7 @@ class Digitizer {
   std::uint64_t bad_readouts_ = 0;
   std::string last_fault_;
   Instant last_fault_at_{};
+  Probation probation_;
   EncodingQueue encoding_;
   FrameIntake intake_;
   std::unique_ptr<Source> source_;  // Last, so that it stops before what it uses is gone.

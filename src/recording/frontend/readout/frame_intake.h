@@ -29,6 +29,7 @@ class FrameIntake final : public Intake {
     GainMode mode;  // These two are as in Sending.
     FramePattern pattern;
     std::optional<TrainId> previous;  // Delivered before it, with no interruption between them.
+    bool may_hide_pause = false;      // See Probation.
   };
 
   // `on_delivery` is called on the source's thread. Within a run it is called only for the last

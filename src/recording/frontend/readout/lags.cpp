@@ -132,6 +132,7 @@ void Lags::release_oldest() {
     Sighting& own = oldest[at].train.sighting;
     if (is_whole) {
       own.made_up = gains[at];
+      oldest[at].train.may_hide_pause = left >= trigger / 2 && gains.front() > trigger / 8;
     } else if (lasting) {
       own.is_catching_up = gains[at] > trigger / 8;
     } else if (at != 0 && is_rush(oldest[at - 1], oldest[at])) {
