@@ -60,6 +60,7 @@ constexpr bool operator>=(RunId a, RunId b) { return !(a < b); }
 struct TrainKey {
   RunId run{};
   TrainId train{};
+  std::uint32_t count = 0;  // If not 0, the key is of a block of so many trains, from `train` on.
   auto operator<=>(const TrainKey&) const = default;
 };
 

@@ -40,6 +40,7 @@ struct Shape {
 };
 
 inline constexpr std::uint32_t kMostTrainsPerFile = 16384;
+inline constexpr std::uint32_t kMostBlockTrains = 4096;
 
 // Stands for a bad pixel in a corrected frame.
 inline constexpr std::int16_t kMaskedPixel = -32768;

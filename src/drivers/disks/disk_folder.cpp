@@ -12,7 +12,7 @@ namespace trainline {
 namespace {
 
 namespace fs = std::filesystem;
-using enum Sighting::Kind;
+using enum FolderSighting::Kind;
 
 std::uint64_t device_of(const fs::path& path) {
   struct stat status {};
@@ -60,7 +60,8 @@ DiskId fresh_disk_id() {
   return DiskId{std::uniform_int_distribution<std::uint64_t>()(random)};
 }
 
-Sighting inspect(const fs::path& folder, LabelFile<DiskLabel>& label, const Expectation& expected) {
+FolderSighting inspect(const fs::path& folder, LabelFile<DiskLabel>& label,
+                       const Expectation& expected) {
   if (!label.get().label) {
     if (std::string why = absence_of(folder, expected); !why.empty()) {
       return {missing, std::move(why)};

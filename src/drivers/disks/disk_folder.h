@@ -27,7 +27,7 @@ struct DiskSpace {
   std::uint64_t capacity_bytes = 0;
 };
 
-struct Sighting {
+struct FolderSighting {
   enum class Kind : std::uint8_t {
     own,
     unclaimed,  // It may become the node's, but cannot yet.
@@ -46,8 +46,8 @@ struct Sighting {
 DiskId fresh_disk_id();
 
 // Makes and labels the folder if it is new. An empty mount point is not.
-Sighting inspect(const std::filesystem::path& folder, LabelFile<DiskLabel>& label,
-                 const Expectation& expected);
+FolderSighting inspect(const std::filesystem::path& folder, LabelFile<DiskLabel>& label,
+                       const Expectation& expected);
 
 // The path, or the nearest folder above it that exists. The next two tell of that.
 std::filesystem::path nearest_existing(std::filesystem::path path);

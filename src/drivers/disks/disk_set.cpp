@@ -170,14 +170,14 @@ void DiskSet::tend_look(Disk& disk, Instant now) {
   }
   const auto sight = [folder = disk.folder, label = disk.label, expected, home = options_.home,
                       is_new = !disk.in_use(), is_home = is_home(disk),
-                      leaves = disk.duty == Duty::leaving]() -> Sighting {
+                      leaves = disk.duty == Duty::leaving]() -> FolderSighting {
     if (is_home) return {.space = space_at(folder)};
     if (const auto other = is_new ? running_user_of(folder, home) : std::nullopt) {
-      return {Sighting::Kind::foreign, "is used by the node in " + other->string()};
+      return {FolderSighting::Kind::foreign, "is used by the node in " + other->string()};
     }
     // That other folder may also be where this node was before its data_dir moved.
     if (is_new && leaves && other_user_of(folder, home)) {
-      return {Sighting::Kind::foreign, has_any_file(folder) ? kMayBeTheOriginals : ""};
+      return {FolderSighting::Kind::foreign, has_any_file(folder) ? kMayBeTheOriginals : ""};
     }
     return inspect(folder, *label, expected);
   };
@@ -189,7 +189,7 @@ void DiskSet::tend_look(Disk& disk, Instant now) {
                       claimants = is_dealt ? owners_ : StorageSet{}, claims = disk.is_to_be_claimed,
                       volume = disk.in_use() ? disk.volume : nullptr] {
         Look look{sight()};
-        if (look.seen.kind != Sighting::Kind::own) return look;
+        if (look.seen.kind != FolderSighting::Kind::own) return look;
         if (volume && volume->shelf.is_refused_room()) look.seen.space.free_bytes = 0;
         look.has_files =
             !may_be_empty || has_any_file(folder) || label->get().stamp != look.seen.label_stamp;
@@ -201,12 +201,12 @@ void DiskSet::tend_look(Disk& disk, Instant now) {
       });
 }
 
-void DiskSet::on_sighting(Disk& disk, const Sighting& seen, bool has_files) {
+void DiskSet::on_sighting(Disk& disk, const FolderSighting& seen, bool has_files) {
   disk.space = seen.space;
-  disk.is_own = seen.kind == Sighting::Kind::own;
+  disk.is_own = seen.kind == FolderSighting::Kind::own;
   if (is_home(disk)) return;
-  if (seen.kind == Sighting::Kind::missing) return put_out(disk, "missing", seen.cause);
-  if (seen.kind == Sighting::Kind::foreign) return put_out(disk, "foreign", seen.cause);
+  if (seen.kind == FolderSighting::Kind::missing) return put_out(disk, "missing", seen.cause);
+  if (seen.kind == FolderSighting::Kind::foreign) return put_out(disk, "foreign", seen.cause);
   if (!disk.is_own) return put_out(disk, "waiting", {});
   if (disk.duty == Duty::leaving && has_files && roll_.is_inherited(disk.folder)) {
     disk.is_own = false;
@@ -223,7 +223,7 @@ void DiskSet::on_sighting(Disk& disk, const Sighting& seen, bool has_files) {
   }
 }
 
-void DiskSet::admit(Disk& disk, const Sighting& seen) {
+void DiskSet::admit(Disk& disk, const FolderSighting& seen) {
   if (disk.volume && disk.id == seen.disk &&
       (disk.volume->calls != 0 || !disk.has_passed || now() - disk.out_since < disk.rest)) {
     return;

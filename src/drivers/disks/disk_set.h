@@ -94,7 +94,7 @@ class DiskSet {
 
  private:
   struct Look {
-    Sighting seen;
+    FolderSighting seen;
     bool has_files = true;  // As far as it was asked.
     StorageSet claimants;   // Whose claims it has read.
     std::optional<unsigned> owner;
@@ -141,8 +141,8 @@ class DiskSet {
   void tend_look(Disk& disk, Instant now);
   void tend_probe(Disk& disk, Instant now);
   void tend_backup(Disk& disk, Instant now);
-  void on_sighting(Disk& disk, const Sighting& seen, bool has_files);
-  void admit(Disk& disk, const Sighting& seen);
+  void on_sighting(Disk& disk, const FolderSighting& seen, bool has_files);
+  void admit(Disk& disk, const FolderSighting& seen);
   void put_out(Disk& disk, std::string_view state, const std::string& cause);
   void update_roll();
   void note_owner(Disk& disk, const Look& look);

@@ -21,13 +21,13 @@ namespace fs = std::filesystem;
 constexpr Duration kPatience = 3s;
 
 // By folder. One with a cause cannot be used.
-std::map<fs::path, Sighting> sight(const Config& config, NodeId storage) {
+std::map<fs::path, FolderSighting> sight(const Config& config, NodeId storage) {
   const fs::path home = config.node_dir(storage);
   const DiskRoll roll = DiskRoll::read(home);
   Expectation expected{.node = storage.index, .require_mounted = require_mounted};
   if (const auto label = LabelFile<DiskLabel>(home).get().label) expected.hall = label->hall;
   SpareThreads threads;
-  std::map<fs::path, std::future<Sighting>> looks;
+  std::map<fs::path, std::future<FolderSighting>> looks;
   for (const fs::path& folder : run_homes(config, storage)) {
     expected.mount_point = roll.mount_point_of(folder);
     looks[folder] = threads.start([folder, expected] {
@@ -36,11 +36,11 @@ std::map<fs::path, Sighting> sight(const Config& config, NodeId storage) {
     });
   }
   const Instant deadline = std::chrono::steady_clock::now() + kPatience;
-  std::map<fs::path, Sighting> seen;
+  std::map<fs::path, FolderSighting> seen;
   for (auto& [folder, look] : looks) {
     try {
       const bool has_ended = look.wait_until(deadline) == std::future_status::ready;
-      seen[folder] = has_ended ? look.get() : Sighting{.cause = "hangs"};
+      seen[folder] = has_ended ? look.get() : FolderSighting{.cause = "hangs"};
     } catch (const std::runtime_error& error) {
       seen[folder].cause = fmt::format("has failed: {}", error.what());
     }

@@ -60,7 +60,7 @@ std::vector<unsigned> missing_modules(const RunReader::Train& train) {
 
 std::vector<std::unique_ptr<SourceReader>> open_sources(const RunReader& reader) {
   return unlocked([&] {
-    const FolderIndex& index = reader.index();
+    const ReadingIndex& index = reader.index();
     std::vector<std::unique_ptr<SourceReader>> sources;
     for (const RunId id :
          tracks_in(index.folder, index.manifest.value_or(Manifest{.run = index.run}))) {
@@ -71,7 +71,7 @@ std::vector<std::unique_ptr<SourceReader>> open_sources(const RunReader& reader)
 }
 
 py::tuple source_facts(const SourceReader& reader) {
-  const FolderIndex& index = reader.index();
+  const ReadingIndex& index = reader.index();
   const SourceSpec source = reader.source().value_or(
       SourceSpec{index.manifest ? index.manifest->source_name : track_tag(index.run)});
   std::vector<std::uint64_t> trains;
@@ -112,7 +112,7 @@ void bind_reader(py::module_& module) {
       }))
       .def("facts",
            [](const RunReader& reader) {
-             const FolderIndex& index = reader.index();
+             const ReadingIndex& index = reader.index();
              std::vector<std::uint64_t> trains;
              for (const auto& [train, files] : index.trains) trains.push_back(raw(train));
              return py::make_tuple(raw(index.run), processing_name(reader.processing()), trains,

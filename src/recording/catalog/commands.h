@@ -23,12 +23,23 @@ struct Barrier {
   bool asks_frontends = false;  // To report as soon as they see it.
 };
 
-using Command =
+using AnyCommand =
     std::variant<Barrier, StartRun, StopRun, DeleteRun, Decide, Place, Hold, RecordConstants,
                  RecordReadings, Retune, WithdrawStart, UseConstants, CallEpoch, RestorePart,
                  BeginEpoch, SkipRunNumbers, BeginImport, FinishImport, FollowIds, SetTable, GiveUp,
                  EditLabels, BeginExport, NoteExport, FinishExport, WithdrawExport, FreeRange,
                  NoteLoss, SetRoster, SetDuty, NoteLeftovers, NoteDelay>;
+
+// Copying or moving so large a variant takes a compiler many seconds, in each file that does it.
+struct Command : AnyCommand {
+  using AnyCommand::AnyCommand;
+  Command();
+  Command(const Command& other);
+  Command(Command&& other) noexcept;
+  Command& operator=(const Command& other);
+  Command& operator=(Command&& other) noexcept;
+  ~Command();
+};
 
 // Anything may have changed, as if the catalog had jumped to a snapshot.
 inline bool replaces_the_catalog(const Command& command) {

@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "base/trigger.h"
+#include "catalog/block.h"
 
 namespace trainline {
 
@@ -68,6 +69,7 @@ struct PieceInfo {
   // Copies of a piece may differ in these two. They are zero where they are not known.
   WallTime triggered_at{};
   FrameHeaders out_of_step;  // The attempt's modules whose frames are of another trigger.
+  TrainBlock block;          // As the attempt had it. `frames` is then the sum over its trains.
   auto operator<=>(const PieceInfo&) const = default;
 };
 

@@ -51,12 +51,16 @@ struct RunSettings {
   std::optional<SourceSpec> source;       // Only a track has one.
   Unstated unstated;                      // As it began.
   bool notes_unstated = false;            // A run of 0.5.0 or earlier does not.
+  // No block is longer, or crosses a multiple of this from the run's first train. It divides
+  // `trains_per_file`. With 0 or 1, trains travel singly.
+  std::uint32_t block_trains = 0;
 
   // If so, only its verdicts have its trains' times, and `beat` is an estimate (trigger_time.h).
   [[nodiscard]] bool has_own_ids() const {
     return identified_by == IdentifiedBy::facility_id ||
            identified_by == IdentifiedBy::frame_number;
   }
+  [[nodiscard]] bool has_blocks() const { return block_trains > 1; }
   [[nodiscard]] unsigned frames() const { return frames_of(shape, pulses); }
   [[nodiscard]] std::size_t fragment_bytes() const { return frames() * shape.frame_bytes(); }
   [[nodiscard]] bool subtracts_common_mode() const {

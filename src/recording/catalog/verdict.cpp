@@ -138,7 +138,8 @@ PieceInfo Verdict::info(RangeKey range, Part part, Digest digest) const {
           .frames = frames,
           .modules = part.kind == Part::Kind::parity ? present() : ModuleSet{},
           .triggered_at = triggered_at,
-          .out_of_step = out_of_step};
+          .out_of_step = out_of_step,
+          .block = block};
 }
 
 bool Verdict::has(const std::vector<Part>& parts) const {

@@ -12,7 +12,8 @@ namespace trainline {
 namespace {
 
 // The index is one Entry a chunk, then a Footer, all little-endian. Each Entry is followed by its
-// Pulse in a run with pulses of its own, and then by its ExposureTime if the detector states any.
+// Pulse in a run with pulses of its own, then by its ExposureTime if the detector states any, and
+// then by its train's offset if any is not 0.
 struct Entry {
   std::uint32_t size;
   std::uint16_t position;
@@ -21,6 +22,7 @@ struct Entry {
   std::uint8_t cell_high : 3;
   std::uint8_t cell_low;
 };
+using TrainOffset = std::uint16_t;
 struct Footer {
   std::uint32_t constants_crc;
   std::uint32_t chunks;
@@ -28,33 +30,40 @@ struct Footer {
   std::uint32_t crc;  // Of the index up to this field.
 };
 
-// What follows each Entry. The magic number is "TLP1", plus 1 with pulses, 2 with exposures, and 4
-// if the piece has an annex.
+// What follows each Entry. The magic number is "TLP1", plus 1 with pulses, 2 with exposures, 4 if
+// the piece has an annex, and 8 with trains' offsets.
 struct Extras {
   bool pulses = false;
   bool exposures = false;
   bool annex = false;
+  bool trains = false;
 
   static std::optional<Extras> from_magic(std::uint32_t magic) {
     const std::uint32_t bits = (magic >> 24U) - '1';
-    const Extras extras{(bits & 1U) != 0, (bits & 2U) != 0, (bits & 4U) != 0};
+    const Extras extras{(bits & 1U) != 0, (bits & 2U) != 0, (bits & 4U) != 0, (bits & 8U) != 0};
     return extras.magic() == magic ? std::optional(extras) : std::nullopt;
   }
   [[nodiscard]] std::uint32_t magic() const {
-    return 0x31504C54 + (((pulses ? 1U : 0U) + (exposures ? 2U : 0U) + (annex ? 4U : 0U)) << 24U);
+    return 0x31504C54 +
+           (((pulses ? 1U : 0U) + (exposures ? 2U : 0U) + (annex ? 4U : 0U) + (trains ? 8U : 0U))
+            << 24U);
   }
   [[nodiscard]] std::size_t exposure_at() const {
     return sizeof(Entry) + (pulses ? sizeof(Pulse) : 0);
   }
-  [[nodiscard]] std::size_t entry_bytes() const {
+  [[nodiscard]] std::size_t train_at() const {
     return exposure_at() + (exposures ? sizeof(ExposureTime) : 0);
+  }
+  [[nodiscard]] std::size_t entry_bytes() const {
+    return train_at() + (trains ? sizeof(TrainOffset) : 0);
   }
 };
 
 Extras extras_of(const PieceIndex& index) {
   const auto has_exposure = [](const Chunk& it) { return it.mode.exposure != 0; };
   return {!index.chunks.empty() && index.chunks.front().pulse.has_value(),
-          std::ranges::any_of(index.chunks, has_exposure), index.annex_bytes != 0};
+          std::ranges::any_of(index.chunks, has_exposure), index.annex_bytes != 0,
+          !index.chunks.empty() && index.chunks.back().train != 0};
 }
 
 std::size_t index_bytes(std::size_t chunks, Extras extras = {true, true}) {
@@ -87,6 +96,7 @@ void write_index(const PieceIndex& index, Extras extras, std::span<std::byte> st
                 static_cast<std::uint8_t>(cell / 256), static_cast<std::uint8_t>(cell % 256)});
     if (chunk.pulse) store(next + sizeof(Entry), *chunk.pulse);
     if (extras.exposures) store(next + extras.exposure_at(), chunk.mode.exposure);
+    if (extras.trains) store(next + extras.train_at(), static_cast<TrainOffset>(chunk.train));
     next += extras.entry_bytes();
   }
   Footer footer{index.constants_crc, static_cast<std::uint32_t>(index.chunks.size()),
@@ -98,10 +108,13 @@ void write_index(const PieceIndex& index, Extras extras, std::span<std::byte> st
 
 }  // namespace
 
-std::size_t max_index_bytes(const Shape& shape) { return index_bytes(shape.frames); }
+std::size_t max_index_bytes(const Shape& shape, std::size_t trains) {
+  return index_bytes(shape.frames * trains, {true, true, false, trains > 1});
+}
 
-std::size_t max_piece_bytes(const Shape& shape) {
-  return shape.frames * max_chunk_bytes(shape.frame_words()) + max_index_bytes(shape);
+std::size_t max_piece_bytes(const Shape& shape, std::size_t trains) {
+  return trains * shape.frames * max_chunk_bytes(shape.frame_words()) +
+         max_index_bytes(shape, trains);
 }
 
 std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,
@@ -121,8 +134,13 @@ std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,
   for (std::size_t i = 0; i < footer.chunks; ++i) {
     const std::byte* place = stored.data() + i * extras->entry_bytes();
     const auto entry = load<Entry>(place);
-    if (i > 0 && entry.position <= index.chunks.back().position) return std::nullopt;
+    const std::uint32_t train = extras->trains ? load<TrainOffset>(place + extras->train_at()) : 0;
+    if (i > 0 && std::pair(train, std::uint32_t{entry.position}) <=
+                     std::pair(index.chunks.back().train, index.chunks.back().position)) {
+      return std::nullopt;
+    }
     index.chunks.push_back({static_cast<std::uint32_t>(offset), entry.size, entry.position});
+    index.chunks.back().train = train;
     if (entry.has_cell != 0)
       index.chunks.back().named_cell = entry.cell_high * 256 + entry.cell_low;
     index.chunks.back().mode = GainMode::from_code(

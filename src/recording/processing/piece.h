@@ -14,9 +14,9 @@
 
 namespace trainline {
 
-// A piece is one module's frames of one train: HDF5 chunks (shuffle, then deflate), one a frame and
-// back to back, followed by an index of them. The index is part of the piece, so parity covers it.
-// An annex may lie between the two (spots/frame_notes.h).
+// A piece is one module's frames of one train or block: HDF5 chunks (shuffle, then deflate), one a
+// frame and back to back, followed by an index of them. The index is part of the piece, so parity
+// covers it. An annex may lie between the two (spots/frame_notes.h).
 
 struct Chunk {
   std::uint32_t offset = 0;  // In the piece.
@@ -25,6 +25,7 @@ struct Chunk {
   std::optional<std::uint16_t> named_cell;  // The storage cell, if the detector named it.
   GainMode mode;
   std::optional<Pulse> pulse;  // If the run has pulses of its own.
+  std::uint32_t train = 0;     // Its train's offset, in the piece of a block (catalog/block.h).
 
   [[nodiscard]] unsigned pulse_id() const { return pulse ? pulse->id : position; }
   [[nodiscard]] unsigned cell() const {
@@ -46,9 +47,9 @@ struct PieceIndex {
 };
 
 // No piece of this shape is larger, whatever its pixels.
-std::size_t max_piece_bytes(const Shape& shape);
+std::size_t max_piece_bytes(const Shape& shape, std::size_t trains = 1);
 // The index lies within this many bytes of a piece's end.
-std::size_t max_index_bytes(const Shape& shape);
+std::size_t max_index_bytes(const Shape& shape, std::size_t trains = 1);
 
 // `tail` is the end of a piece of `piece_bytes`. Nothing if it holds no valid index.
 std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,

@@ -4,6 +4,13 @@
 
 namespace trainline {
 
+Message::Message() = default;
+Message::Message(const Message& other) = default;
+Message::Message(Message&& other) noexcept = default;
+Message& Message::operator=(const Message& other) = default;
+Message& Message::operator=(Message&& other) noexcept = default;
+Message::~Message() = default;
+
 std::string encode_message(const Message& message) {
   constexpr std::size_t kUsualBytes = 120;  // Growing to this would take three allocations.
   std::string encoded;

@@ -21,9 +21,9 @@ namespace trainline {
 // All that nodes say to each other. A message marked "+ payload" is followed by bulk bytes.
 // Messages on one link arrive in order; when a link breaks, any of them may be lost.
 
-inline constexpr std::uint32_t kProtocolVersion = 13;
+inline constexpr std::uint32_t kProtocolVersion = 14;
 
-using Message = std::variant<
+using AnyMessage = std::variant<
     Offer, FragmentData, Lack, Later, Outbid, Closed, Decline, Claims, Pull, Abandon, Assign, Ping,
     TraceRequest, TraceReply, PieceOffer, PiecePull, PieceData, PieceAck, PieceCancel, PieceRequest,
     HoldingsRequest, HoldingsReply, Subscribe, Unsubscribe, CatalogEntry, CatalogSnapshot, Propose,
@@ -33,6 +33,17 @@ using Message = std::variant<
     PromiseRequest, WitnessCopyRequest, WitnessCopy, RecoverRequest, CatalogQuery, CatalogOffer,
     CatalogRequest, ExportPoll, ExportJobs, ExportQuery, StreamWish, StreamDeal, TuningRequest,
     CopyRequest, StepFinding, CatalogPart, FeedMark>;
+
+// Copying or moving so large a variant takes a compiler many seconds, in each file that does it.
+struct Message : AnyMessage {
+  using AnyMessage::AnyMessage;
+  Message();
+  Message(const Message& other);
+  Message(Message&& other) noexcept;
+  Message& operator=(const Message& other);
+  Message& operator=(Message&& other) noexcept;
+  ~Message();
+};
 
 std::string encode_message(const Message& message);
 std::optional<Message> decode_message(std::string_view bytes);

@@ -33,7 +33,7 @@ TEST(Dials, NoTwoNodesDialEachOther) {
 TEST(Messages, AnUnknownKindIsRefused) {
   std::string encoded = encode_message(Pull{{RunId{1}, TrainId{2}}, 3, 4});
   EXPECT_EQ(std::get<Pull>(decode_message(encoded).value()).size, 4U);
-  encoded[0] = static_cast<char>(std::variant_size_v<Message>);
+  encoded[0] = static_cast<char>(std::variant_size_v<AnyMessage>);
   EXPECT_FALSE(decode_message(encoded));
   encoded[3] = '\xff';
   EXPECT_FALSE(decode_message(encoded));

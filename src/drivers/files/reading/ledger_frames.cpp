@@ -34,7 +34,7 @@ std::vector<T> read_line(hid_t file, const char* path) {
   return values;
 }
 
-fs::path find_table(const FolderIndex& index, Processing processing, TrainId train) {
+fs::path find_table(const ReadingIndex& index, Processing processing, TrainId train) {
   const auto deadline = std::chrono::steady_clock::now() + kTablesPatience;
   while (const std::optional<Manifest> manifest = read_manifest(index.folder)) {
     for (const Manifest::Batch* batch : manifest->all(Manifest::Batch::Kind::tables)) {
@@ -57,7 +57,7 @@ fs::path find_table(const FolderIndex& index, Processing processing, TrainId tra
 
 }  // namespace
 
-LedgerFrames read_ledger_frames(const FolderIndex& index, Processing processing, TrainId train) {
+LedgerFrames read_ledger_frames(const ReadingIndex& index, Processing processing, TrainId train) {
   const fs::path path = find_table(index, processing, train);
   const auto lock = hdf5::lock();
   const Handle file = hdf5::open_to_read(path);

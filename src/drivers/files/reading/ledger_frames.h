@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "files/reading/folder_index.h"
+#include "files/reading/reading_index.h"
 
 namespace trainline {
 
@@ -14,6 +14,6 @@ struct LedgerFrames {
 };
 
 // Of the file that has `train`. Throws std::runtime_error if that is missing or damaged.
-LedgerFrames read_ledger_frames(const FolderIndex& index, Processing processing, TrainId train);
+LedgerFrames read_ledger_frames(const ReadingIndex& index, Processing processing, TrainId train);
 
 }  // namespace trainline

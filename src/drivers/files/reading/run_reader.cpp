@@ -96,7 +96,7 @@ RunReader::Train RunReader::locate(TrainId train, std::span<const unsigned> modu
   if (place == index_.trains.end()) {
     throw std::invalid_argument(fmt::format("{} has no train {}", folder, raw(train)));
   }
-  const FolderIndex::Files& files = index_.files[place->second];
+  const ReadingIndex::Files& files = index_.files[place->second];
   Train found{train};
   for (const unsigned module : modules) {
     if (!files.contains(module)) {

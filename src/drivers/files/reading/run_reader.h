@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
-#include "files/reading/folder_index.h"
 #include "files/reading/ledger_frames.h"
+#include "files/reading/reading_index.h"
 #include "files/store/piece_loader.h"
 #include "processing/reading/calibrator.h"
 
@@ -21,7 +21,7 @@ class RunReader {
  public:
   explicit RunReader(const std::filesystem::path& folder);
 
-  [[nodiscard]] const FolderIndex& index() const { return index_; }
+  [[nodiscard]] const ReadingIndex& index() const { return index_; }
   [[nodiscard]] Processing processing() const { return processing_; }
   [[nodiscard]] std::size_t rows() const { return rows_; }
   [[nodiscard]] std::size_t cols() const { return cols_; }
@@ -64,7 +64,7 @@ class RunReader {
   const Calibrator& calibrator(unsigned module, const std::filesystem::path& file);
   std::vector<const Calibrator*> calibrators_of(const Train& train);
 
-  FolderIndex index_;
+  ReadingIndex index_;
   Processing processing_{};
   Conversion conversion_;
   bool has_constants_ = false;

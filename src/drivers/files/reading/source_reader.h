@@ -6,17 +6,17 @@
 #include <optional>
 #include <vector>
 
-#include "files/reading/folder_index.h"
+#include "files/reading/reading_index.h"
 
 namespace trainline {
 
 // Reads one further source's arrays from a fetched folder, and checks them. Thread-safe. It throws
-// as FolderIndex does.
+// as ReadingIndex does.
 class SourceReader {
  public:
   SourceReader(const std::filesystem::path& folder, RunId track);
 
-  [[nodiscard]] const FolderIndex& index() const { return index_; }
+  [[nodiscard]] const ReadingIndex& index() const { return index_; }
   // Nothing if the folder has no data of it.
   [[nodiscard]] const std::optional<SourceSpec>& source() const { return source_; }
   // In the source's order. None if the folder has nothing of it for this train.
@@ -25,7 +25,7 @@ class SourceReader {
  private:
   std::shared_ptr<const Seal> seal_of(std::size_t file);
 
-  FolderIndex index_;
+  ReadingIndex index_;
   std::optional<SourceSpec> source_;
   std::mutex mutex_;
   std::pair<std::size_t, std::shared_ptr<const Seal>> last_seal_;

@@ -135,6 +135,8 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
                        .protection = protection_for_new_runs(config, catalog)};
   settings.audited_per_million = request.audited_per_million;
   settings.tracks = static_cast<std::uint8_t>(request.sources.size());
+  if (config.hall.block_trains > 1 && !request.dark)
+    settings.block_trains = config.hall.block_trains;
   if (request.dark) {
     settings.dark_run = dark_to_renew(catalog, settings.shape);
     return settings;

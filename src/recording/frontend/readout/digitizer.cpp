@@ -139,7 +139,8 @@ void Digitizer::on_peek(NodeId builder, const Peek& peek) {
 
 void Digitizer::on_finding(const StepFinding& finding) {
   using enum StepFinding::Kind;
-  const auto [run, train] = finding.train;
+  const RunId run = finding.train.run;
+  const TrainId train = finding.train.train;
   record_.hear(finding);
   if (finding.kind != in_step) out_of_step_at_ = host_.now();
   const auto share = shares_.find(run);

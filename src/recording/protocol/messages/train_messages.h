@@ -34,6 +34,9 @@ struct Offer {
   bool pressed = false;    // Most of the front-end's buffer is waiting to be pulled.
   Evidence evidence;
   Digest summary;  // The fragment's first bytes, which have the checksums of the rest.
+  // Of a block: the trains that this module lacks, and the evidence of each other one, in order.
+  std::vector<BlockGap> gaps;
+  std::vector<Evidence> block_evidence;
 };
 
 // The front-end will never deliver this fragment.
@@ -41,7 +44,8 @@ struct Lack {
   TrainKey train;
   Reason reason{};
   std::uint32_t lost_packets = 0;
-  std::string detail;  // As in Verdict.
+  std::string detail;          // As in Verdict.
+  std::vector<BlockGap> gaps;  // Of a block, if its trains are lacking for different reasons.
 };
 
 // The front-end cannot deliver this fragment yet.

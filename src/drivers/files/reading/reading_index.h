@@ -13,10 +13,10 @@ namespace trainline {
 
 // Which files of a fetched folder hold which trains, at one moment, and what the folder lacks.
 // It throws std::invalid_argument if the folder holds no run, and otherwise runtime_error.
-class FolderIndex {
+class ReadingIndex {
  public:
   // With a `track`, it is of that source, and not of the detector.
-  explicit FolderIndex(const std::filesystem::path& folder, RunId track = {});
+  explicit ReadingIndex(const std::filesystem::path& folder, RunId track = {});
 
   // The modules' files of some consecutive trains.
   using Files = std::map<unsigned, FileSum>;

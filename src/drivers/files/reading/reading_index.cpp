@@ -1,4 +1,4 @@
-#include "files/reading/folder_index.h"
+#include "files/reading/reading_index.h"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -22,7 +22,7 @@ constexpr Duration kReplacingPatience = 10s;
 
 }  // namespace
 
-FolderIndex::FolderIndex(const fs::path& folder, RunId track)
+ReadingIndex::ReadingIndex(const fs::path& folder, RunId track)
     : folder(fs::absolute(folder)), run(track) {
   if (!fs::is_directory(folder)) throw std::invalid_argument(folder.string() + " is no folder");
   const auto deadline = std::chrono::steady_clock::now() + kReplacingPatience;
@@ -38,7 +38,7 @@ FolderIndex::FolderIndex(const fs::path& folder, RunId track)
   if (run == RunId{}) throw std::invalid_argument(folder.string() + " holds no fetched run");
 }
 
-void FolderIndex::read() {
+void ReadingIndex::read() {
   files.clear();
   trains.clear();
   gaps.clear();
@@ -60,7 +60,7 @@ void FolderIndex::read() {
     add(batch, fmt::format("the trains of S{:05}", sequence));
 }
 
-void FolderIndex::add_listed(const std::map<std::uint32_t, Files>& present) {
+void ReadingIndex::add_listed(const std::map<std::uint32_t, Files>& present) {
   modules = manifest->selection.modules;
   for (const Manifest::Batch* batch : manifest->all(Manifest::Batch::Kind::frames)) {
     const std::string which = fmt::format("trains {} to {}", raw(batch->first), raw(batch->last));
@@ -81,7 +81,7 @@ void FolderIndex::add_listed(const std::map<std::uint32_t, Files>& present) {
 }
 
 // A manifest with no checksums can be damaged and still make sense.
-void FolderIndex::note_unlisted(const std::map<std::uint32_t, Files>& present) {
+void ReadingIndex::note_unlisted(const std::map<std::uint32_t, Files>& present) {
   std::set<std::string> listed;
   for (const Files& batch : files) {
     for (const FileSum& file : batch | std::views::values) listed.insert(file.name);
@@ -102,7 +102,7 @@ void FolderIndex::note_unlisted(const std::map<std::uint32_t, Files>& present) {
   }
 }
 
-void FolderIndex::add(const Files& batch, const std::string& which_trains) {
+void ReadingIndex::add(const Files& batch, const std::string& which_trains) {
   ModuleSet lacking = modules;
   std::optional<std::vector<TrainId>> held;
   Files readable;
@@ -129,7 +129,7 @@ void FolderIndex::add(const Files& batch, const std::string& which_trains) {
 }
 
 // HDF5's list has no checksum of its own.
-std::vector<TrainId> FolderIndex::trains_in(const FileSum& file) const {
+std::vector<TrainId> ReadingIndex::trains_in(const FileSum& file) const {
   const Seal seal = seal_of(file);
   const auto lock = hdf5::lock();
   const hdf5::Handle opened = hdf5::open_to_read(folder / file.name);
@@ -143,7 +143,7 @@ std::vector<TrainId> FolderIndex::trains_in(const FileSum& file) const {
   return found;
 }
 
-Seal FolderIndex::seal_of(const FileSum& file) const {
+Seal ReadingIndex::seal_of(const FileSum& file) const {
   const std::optional<FileKey> key = module_file_key(file.name);
   std::optional<Seal> seal;
   if (key) seal = read_seal(DiskFile(folder / file.name, DiskFile::Mode::read_only), *key);
