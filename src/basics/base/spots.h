@@ -5,7 +5,9 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "base/geometry.h"
 #include "base/ids.h"
 
 namespace trainline {
@@ -19,6 +21,11 @@ struct SpotTuning {
   std::uint32_t min_pixels = 3;  // In a spot.
   double sigma = 3;
   double dispersion = 6;
+  // What the search leaves out. These three need a geometry, and 0 stands for no limit.
+  double d_min_angstrom = 0;
+  double d_max_angstrom = 0;
+  double ice_ring_width = 0;  // In 1/d², with d in ångströms.
+  std::vector<PixelArea> masked;
 
   // Why it cannot be used. Empty if it can.
   [[nodiscard]] std::string flaw() const;

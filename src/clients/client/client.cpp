@@ -245,7 +245,8 @@ Run Client::start_run(const RunRequest& request) const {
                      .geometry = present.geometry,
                      .labels = checked(request.labels.applied_to({})),
                      .pulses = request.pulses,
-                     .audited_per_million = per_million_of(also_keep)};
+                     .audited_per_million = per_million_of(also_keep),
+                     .may_queue = request.may_queue};
   choose_sources(present, request, start);
   RunId started{};
   call.perform_for_good({session.sync(kChangePatience), await_constants_step(session, start),
@@ -385,6 +386,14 @@ Run Client::edit_labels(RunId run, const SomeLabels& labels) const {
   call.perform_for_good(
       {call.session.sync(kChangePatience), edit_labels_step(call.session, run, labels)});
   return call.session.run(run);
+}
+
+void Client::add_steps(RunId run, std::uint32_t number, const std::vector<ScanStep>& steps) const {
+  require_no_track(run);
+  require_operator(config_);
+  Call call(config_, watcher_);
+  call.perform_for_good(
+      {call.session.sync(kChangePatience), add_steps_step(call.session, {run, {}, number, steps})});
 }
 
 void Client::delete_run(RunId run, std::optional<RunUid> uid) const {

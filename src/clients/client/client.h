@@ -28,6 +28,7 @@ struct RunRequest {
   // The percentage of all frames to keep whatever they hold. Nothing: 1 with spots, else 0.
   std::optional<double> also_keep;
   std::optional<std::vector<std::string>> sources;  // Nothing: all that are configured.
+  bool may_queue = false;  // While other runs have triggers to come, it begins right after them.
 };
 
 // What it leaves out stays as it is.
@@ -41,6 +42,10 @@ struct RetuneRequest {
   std::optional<std::uint32_t> spot_pixels;
   std::optional<double> spot_sigma;
   std::optional<double> spot_dispersion;
+  std::optional<double> spot_d_min;
+  std::optional<double> spot_d_max;
+  std::optional<double> ice_ring_width;
+  std::optional<std::vector<PixelArea>> spot_mask;  // It replaces the whole mask.
 };
 
 // The catalog after a recovery.
@@ -61,8 +66,8 @@ class Client {
 
   // Waits first for the constants of a dark run that has just ended, if the run would use them.
   [[nodiscard]] Run start_run(const RunRequest& request) const;
-  // Ends the triggers of the run that has some to come, if there is one. With `run`, only if it is
-  // that one.
+  // Ends the triggers of the run that has some to come, if there is one, and of those that are
+  // queued behind it. With `run`, only that one's.
   [[nodiscard]] std::optional<Run> stop_run(std::optional<RunId> run = std::nullopt) const;
   // Oldest first, without those that were deleted.
   [[nodiscard]] std::vector<Run> runs() const;
@@ -76,6 +81,8 @@ class Client {
   [[nodiscard]] RunSummary wait(RunId run) const;
   // Changes those that are given, and returns the run.
   [[nodiscard]] Run edit_labels(RunId run, const SomeLabels& labels) const;
+  // They follow the `number` steps that it has. It is harmless to repeat a call.
+  void add_steps(RunId run, std::uint32_t number, const std::vector<ScanStep>& steps) const;
   // Refused until the run has finished. Constants stay for as long as another run needs them.
   void delete_run(RunId run, std::optional<RunUid> uid = std::nullopt) const;
 

@@ -29,7 +29,7 @@ Rank rank_needed_to_propose(const std::vector<Command>& commands) {
   if (const auto* order = std::get_if<BeginExport>(&commands.front())) {
     return order->archive == ArchiveId{} ? Rank::operator_ : Rank::node;
   }
-  return is_any_of<SetDuty, WithdrawExport, DeleteRun, EditLabels, Retune, UseConstants,
+  return is_any_of<SetDuty, WithdrawExport, DeleteRun, EditLabels, AddSteps, Retune, UseConstants,
                    WithdrawStart, BeginImport, FinishImport, GiveUp>(commands.front())
              ? Rank::operator_
              : Rank::node;

@@ -146,6 +146,7 @@ class Catalog {
   bool execute(const StopRun& command);
   bool execute(const DeleteRun& command);
   bool execute(const EditLabels& command);
+  bool execute(const AddSteps& command);
   bool execute(const Decide& command);
   bool execute(const NoteDelay& command);
   bool execute(const Place& command);

@@ -13,6 +13,7 @@
 #include "catalog/phases.h"
 #include "catalog/placement.h"
 #include "catalog/run_settings.h"
+#include "catalog/scan.h"
 #include "catalog/verdict.h"
 
 namespace trainline {
@@ -70,6 +71,8 @@ struct Run {
   std::map<std::uint32_t, TrainId> out_of_step;
   std::optional<TrainId> given_up_through;  // The last that `gives_up` is meant for, if not all.
   RunPhases phases;
+  Scan scan;
+  bool was_queued = false;  // Behind a run that still had triggers to come (run_queue.h).
 
   // Null if the coordinator has not published one.
   [[nodiscard]] const StorageTable* table_at(TrainId train) const;

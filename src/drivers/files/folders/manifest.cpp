@@ -89,6 +89,7 @@ Manifest::Batch read_batch(const Json& line, ModuleSet modules) {
   batch.label_edits = line.value("label_edits", 0U);
   batch.given_up = line.value("given_up", std::uint64_t{0});
   batch.layout = line.value("layout", 0U);
+  batch.steps = line.value("steps", std::uint64_t{0});
   batch.files.emplace();
   for (const Json& file : line.at("files")) {
     const fs::path name = file.at("name").get<std::string>();
@@ -322,6 +323,7 @@ void ManifestWriter::note(const Manifest::Batch& batch) {
     if (batch.label_edits != 0) line["label_edits"] = batch.label_edits;
     if (batch.given_up != 0) line["given_up"] = batch.given_up;
     if (batch.layout != 0) line["layout"] = batch.layout;
+    if (batch.steps != 0) line["steps"] = batch.steps;
     Json& files = line["files"] = Json::array();
     for (const auto& [name, bytes, crc] : *batch.files) {
       files.push_back({{"name", name}, {"bytes", bytes}, {"crc32c", crc}});

@@ -66,6 +66,7 @@ struct Manifest {
     std::uint32_t label_edits = 0;        // Of the labels in its files.
     std::uint64_t given_up = 0;  // Fragments that it lacks, and that absent nodes may bring back.
     std::uint32_t layout = 0;    // The revision of its run's layout that its files have.
+    std::uint64_t steps = 0;     // Of a scan, that its tables list.
 
     [[nodiscard]] Id id() const { return {kind, sequence}; }
   };

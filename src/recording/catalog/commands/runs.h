@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "catalog/run.h"
 
@@ -18,6 +19,7 @@ struct StartRun {
   bool checks_renewal = false;
   RunId above{};                    // Its number is higher than this, which the archive has.
   std::vector<SourceSpec> sources;  // Each gets a track.
+  bool is_queued = false;           // So `first` may lie far ahead.
 };
 
 // Lowers the run's last train, but never below one that has a verdict.
@@ -42,6 +44,14 @@ struct WithdrawStart {
 struct EditLabels {
   RunId run{};
   RunLabels labels;
+};
+
+// Takes effect only while the run has exactly `number` steps.
+struct AddSteps {
+  RunId run{};
+  RunUid uid{};
+  std::uint32_t number = 0;
+  std::vector<ScanStep> steps;
 };
 
 // The detector's own train IDs have got to `now`. A tuning that should be in force `soon`, and lies

@@ -73,12 +73,13 @@ bool Catalog::execute(const StartRun& command) {
        dark_to_await(*this, settings.shape, true, settings.processing, settings.keep) != nullptr)) {
     return false;
   }
-  if (settings.has_own_ids()) {
+  if (settings.has_own_ids() && !command.is_queued) {
     execute(FollowIds{newest_tuning().revision, command.first, command.first, command.horizon});
   }
   forget_tunings_beyond(command.horizon);
   state_.newest_run = std::max(state_.newest_run, command.above);
-  const Run& run = add_run(command.request, settings, command.first, command.last);
+  Run& run = add_run(command.request, settings, command.first, command.last);
+  run.was_queued = command.is_queued;
   for (const RunId id : track_ids(run)) {
     state_.runs[id] = make_track(run, track_index(id), command.sources[track_index(id)]);
   }
@@ -148,6 +149,7 @@ bool Catalog::execute(const DeleteRun& command) {
   run->verdicts.clear();
   run->readings.clear();
   run->exports.clear();
+  run->scan = {};
   run->placements.erase(run->placements.begin(), run->placements.find(RangeKey::kConstants));
   if (command.uid && run->has_constants()) {
     for (Run& other : state_.runs | std::views::values) {

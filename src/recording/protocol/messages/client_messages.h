@@ -25,11 +25,13 @@ struct StartRequest {
   std::uint32_t audited_per_million = 0;
   std::vector<SourceSpec> sources;    // To be recorded. They are from the client's file too.
   std::vector<std::string> left_out;  // The names of that file's other sources.
+  bool may_queue = false;             // Behind the runs that have triggers to come.
 };
 
 struct StopRequest {
   std::uint64_t request = 0;
-  RunId run{};  // So that a copy that comes late stops no other.
+  RunId run{};              // So that a copy that comes late stops no other.
+  bool with_queue = false;  // Also the runs that it is queued behind.
 };
 
 // Asks whether every builder that is up has loaded this dark run's constants, or newer ones.
