@@ -17,19 +17,39 @@ enum class GainStages : std::uint8_t {
   agipd,     // A frame has a second plane, whose values tell the stage by their level.
 };
 
-// The size and kind of the detector's frames. They consist of 16-bit words.
+// All are little-endian. Stored: add only at the end.
+enum class PixelType : std::uint8_t { uint16, uint8, int16, uint32, int32, float32 };
+
+constexpr std::size_t bytes_of(PixelType type) {
+  return type == PixelType::uint8 ? 1 : type >= PixelType::uint32 ? 4 : 2;
+}
+
+// How each frame is stored. Likewise stored.
+enum class Compression : std::uint8_t {
+  deflate,  // HDF5's shuffle and deflate filters.
+  bslz4,    // Its filter 32008: bitshuffle and LZ4.
+};
+
+// The size and kind of the detector's frames.
 struct Shape {
   std::uint32_t modules = 16;
   std::uint32_t frames = 352;  // In one train.
   std::uint32_t rows = 512;
   std::uint32_t cols = 128;
   GainStages gain_stages = GainStages::none;
+  PixelType pixel = PixelType::uint16;
+  bool counts_photons = false;  // The values are photons already.
+  Compression compression = Compression::deflate;
 
+  // Only such frames have dark runs and corrections. Others are stored as they come.
+  [[nodiscard]] bool takes_constants() const {
+    return pixel == PixelType::uint16 && !counts_photons && compression == Compression::deflate;
+  }
   [[nodiscard]] unsigned stages() const { return gain_stages == GainStages::none ? 1 : 3; }
   [[nodiscard]] unsigned planes() const { return gain_stages == GainStages::agipd ? 2 : 1; }
   [[nodiscard]] std::size_t frame_pixels() const { return std::size_t{rows} * cols; }
   [[nodiscard]] std::size_t frame_words() const { return frame_pixels() * planes(); }
-  [[nodiscard]] std::size_t frame_bytes() const { return frame_words() * 2; }
+  [[nodiscard]] std::size_t frame_bytes() const { return frame_words() * bytes_of(pixel); }
   [[nodiscard]] std::size_t fragment_bytes() const { return frame_bytes() * frames; }
   [[nodiscard]] std::size_t train_bytes() const { return fragment_bytes() * modules; }
   // Photon counts have neither stages nor a second plane.

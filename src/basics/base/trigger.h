@@ -16,6 +16,7 @@ enum class IdentifiedBy : std::uint8_t {
   facility_id,   // The ID in its header.
   frame_number,  // The module's own counter.
   inference,     // Releases up to 0.4.0 went by headers and arrival times together.
+  image_number,  // Its place in the series for which the run was armed.
 };
 
 // What could show that a module's frames are of another trigger than the others'. Likewise stored.
@@ -40,8 +41,8 @@ std::string_view name_in(const std::array<const char*, kSize>& names, auto value
 }  // namespace trigger_detail
 
 inline std::string_view name_of(IdentifiedBy it) {
-  return trigger_detail::name_in(std::array{"clock", "facility_id", "frame_number", "inference"},
-                                 it);
+  return trigger_detail::name_in(
+      std::array{"clock", "facility_id", "frame_number", "inference", "image_number"}, it);
 }
 inline std::string_view name_of(CheckedBy it) {
   return trigger_detail::name_in(std::array{"nothing", "arrival", "timestamps"}, it);

@@ -47,7 +47,7 @@ struct UdpConfig {
 };
 
 struct DetectorConfig {
-  enum class Source : std::uint8_t { synthetic, replay, udp, plugin };
+  enum class Source : std::uint8_t { synthetic, replay, udp, plugin, dectris };
   enum class Scene : std::uint8_t { sparse, bright, noise, crystals };
   std::string name{kDefaultDetectorName};
   Shape shape;
@@ -70,6 +70,7 @@ struct DetectorConfig {
   bool sample_pumped = false;  // Only the frames at even positions can be hits.
 
   UdpConfig udp;
+  std::string dectris_address;
   std::filesystem::path plugin;  // Absolute once loaded.
   std::string plugin_options_json = "{}";
 
@@ -90,6 +91,7 @@ struct DetectorConfig {
   }
   [[nodiscard]] IdentifiedBy identified_by() const {
     if (!gives_train_ids()) return IdentifiedBy::clock;
+    if (sends_series()) return IdentifiedBy::image_number;
     return source == Source::udp && udp.train_id == UdpConfig::TrainIdType::frame_number
                ? IdentifiedBy::frame_number
                : IdentifiedBy::facility_id;
@@ -97,8 +99,10 @@ struct DetectorConfig {
 
   // If not, the IDs follow the clock.
   [[nodiscard]] bool gives_train_ids() const {
-    return source == Source::udp || source == Source::plugin;
+    return source == Source::udp || source == Source::plugin || sends_series();
   }
+  // It numbers the images of each series from 0, and a run that is armed gives them their IDs.
+  [[nodiscard]] bool sends_series() const { return source == Source::dectris; }
   // The trains of `buffer`, at the configured rate.
   [[nodiscard]] std::size_t slots() const;
   // The most that a front-end makes room for if they come faster.

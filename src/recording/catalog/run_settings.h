@@ -9,6 +9,7 @@
 #include "base/beat.h"
 #include "base/geometry.h"
 #include "base/ids.h"
+#include "base/image_series.h"
 #include "base/protection.h"
 #include "base/shape.h"
 #include "base/source_spec.h"
@@ -54,12 +55,17 @@ struct RunSettings {
   // No block is longer, or crosses a multiple of this from the run's first train. It divides
   // `trains_per_file`. With 0 or 1, trains travel singly.
   std::uint32_t block_trains = 0;
+  // Of an armed run. It is set once, before any train is built, and so is a geometry if none was
+  // given.
+  std::optional<ImageSeries> series;
 
   // If so, only its verdicts have its trains' times, and `beat` is an estimate (trigger_time.h).
   [[nodiscard]] bool has_own_ids() const {
     return identified_by == IdentifiedBy::facility_id ||
-           identified_by == IdentifiedBy::frame_number;
+           identified_by == IdentifiedBy::frame_number || is_armed();
   }
+  // It waits for one series of images, whose first is its first train.
+  [[nodiscard]] bool is_armed() const { return identified_by == IdentifiedBy::image_number; }
   [[nodiscard]] bool has_blocks() const { return block_trains > 1; }
   [[nodiscard]] unsigned frames() const { return frames_of(shape, pulses); }
   [[nodiscard]] std::size_t fragment_bytes() const { return frames() * shape.frame_bytes(); }
@@ -87,7 +93,8 @@ struct RunSettings {
     return keep == Keep::spots || audited_per_million != 0;
   }
   [[nodiscard]] bool needs_constants() const {
-    return processing != Processing::raw || keep != Keep::all || (!dark && dark_run != RunId{});
+    return shape.takes_constants() &&
+           (processing != Processing::raw || keep != Keep::all || (!dark && dark_run != RunId{}));
   }
 };
 

@@ -8,6 +8,7 @@
 
 #include "base/beat.h"
 #include "base/gain_mode.h"
+#include "base/image_series.h"
 #include "base/pulses.h"
 
 namespace trainline {
@@ -32,6 +33,13 @@ struct RunProgress {
   bool has_left = false;  // It now has other IDs.
 };
 
+// A series whose first image came while this run was waiting for one.
+struct SeriesOffer {
+  RunId run{};
+  ImageSeries series;
+  std::optional<Geometry> geometry;
+};
+
 struct FrontendReport {
   TrainId read_through{};  // It will read out no train up to this one.
   std::optional<Sending> sending;
@@ -42,6 +50,7 @@ struct FrontendReport {
   std::string complaint;        // Why the detector's trains cannot be recorded.
   std::uint64_t log_index = 0;  // The last entry that it has.
   RunId constants{};            // The dark run in use, once it has loaded its module's constants.
+  std::optional<SeriesOffer> series;
 };
 
 }  // namespace trainline
