@@ -48,7 +48,7 @@ struct BlockTrain {
 
 struct TrainBlock {
   std::uint32_t count = 0;         // Of trains. 0 stands for a single train, and no block.
-  std::vector<BlockTrain> trains;  // By offset. Empty if nothing of the block is stored.
+  std::vector<BlockTrain> trains;  // By offset. A lost block has them only for their times.
   std::vector<BlockGap> gaps;      // Where several are in one train, the first gives its reason.
   auto operator<=>(const TrainBlock&) const = default;
 };

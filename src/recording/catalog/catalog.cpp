@@ -59,7 +59,7 @@ void Catalog::apply(std::string_view entry, const Observer& observer) {
   const std::optional<std::string_view> body = without_format_mark(entry);
   if (!body) return apply_old(std::array{std::string(entry)});
   old_.reset();
-  const std::optional<LogEntry> decoded = from_fields<LogEntry>(*body);
+  std::optional<LogEntry> decoded = from_fields<LogEntry>(*body);
   if (!decoded) invariant_broken("the log holds only entries", std::source_location::current());
   if (state_.index++ == 0) state_.identity = decoded->nonce | 1U;
   state_.history = state_.history * kHistoryMultiplier + decoded->nonce;
@@ -70,14 +70,14 @@ void Catalog::apply(std::string_view entry, const Observer& observer) {
   state_.writer = decoded->writer;
   std::uint64_t& last_index = state_.last_index_by_writer[state_.writer];
   last_index = std::max(last_index, state_.index);
-  for (const Command& command : decoded->commands) {
+  for (Command& command : decoded->commands) {
     const RunId id = std::visit([](const auto& it) { return run_of(it); }, command);
     const auto has_finished = [&] {
       const Run* run = live_run(id);
       return run != nullptr && (run->finished_at != 0 || run->finished());
     };
     const bool had_finished = has_finished();
-    if (!std::visit([&](const auto& it) { return execute(it); }, command)) continue;
+    if (!std::visit([&](auto& it) { return execute(it); }, command)) continue;
     note_change(command);
     if (!had_finished && has_finished()) state_.runs.at(id).finished_at = state_.changes;
     if (observer) observer(command);
@@ -190,7 +190,9 @@ std::optional<Catalog> Catalog::from_snapshot(std::string_view snapshot) {
     };
     if (std::ranges::any_of(run.placements, is_astray)) return std::nullopt;
     for (const Verdict& verdict : run.verdicts | std::views::values) {
-      if (verdict.pieces.size() > modules) return std::nullopt;
+      if (verdict.pieces.size() > modules || verdict.trains() > run.settings.cell_trains()) {
+        return std::nullopt;
+      }
     }
   }
   catalog.index_all_runs();
@@ -241,7 +243,7 @@ const Placement* Catalog::placement(RangeKey range) const {
 bool Catalog::is_closed(TrainKey key) const {
   const Run* run = find(key.run);
   if (run == nullptr) return key.run <= state_.newest_run;
-  return !run->contains(key.train) || run->has_verdict(key.train);
+  return !run->contains(key.train) || !run->first_open(key.train, run->last_of(key));
 }
 
 Run* Catalog::live_run(RunId run) {

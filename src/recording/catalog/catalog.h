@@ -51,7 +51,7 @@ class Catalog {
     std::map<std::uint32_t, Epoch> written_off;  // By storage node: its folders of earlier epochs.
     std::uint64_t last_order = 0;                // See BeginEpoch.
   };
-  // Told of each command that took effect, and of each barrier.
+  // Told of each command that took effect, and of each barrier. A verdict comes as it was trimmed.
   using Observer = std::function<void(const Command&)>;
 
   // Applies the log's next entry. One that cannot be decoded is a broken invariant.
@@ -136,8 +136,7 @@ class Catalog {
   // A run that may have triggers at or after `time` (trigger_time.h).
   [[nodiscard]] const Run* triggering_at(WallTime time) const;
   [[nodiscard]] const Placement* placement(RangeKey range) const;
-  // The train has a verdict, or has been cut from its run.
-
+  // The train, or each of the block's, has a verdict or has been cut from its run.
   [[nodiscard]] bool is_closed(TrainKey key) const;
 
  private:
@@ -147,7 +146,7 @@ class Catalog {
   bool execute(const DeleteRun& command);
   bool execute(const EditLabels& command);
   bool execute(const AddSteps& command);
-  bool execute(const Decide& command);
+  bool execute(Decide& command);
   bool execute(const NoteDelay& command);
   bool execute(const Place& command);
   bool execute(const Hold& command);

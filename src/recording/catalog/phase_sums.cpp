@@ -69,16 +69,16 @@ TrainWaits waits_of(const TrainTimes& times, WallTime triggered_at, WallTime dec
   return waits;
 }
 
-void count(RunPhases& phases, const TrainWaits& waits) {
+void count(RunPhases& phases, const TrainWaits& waits, std::uint32_t trains) {
   phases.records.resize(kTrainPhases);
   for (unsigned phase = 0; phase < kTrainPhases; ++phase) {
     PhaseRecord& record = phases.records[phase];
     const auto& [time, node] = waits[phase];
-    ++record.bins[bin_of(time)];
-    ++record.figures.trains;
+    record.bins[bin_of(time)] += trains;
+    record.figures.trains += trains;
     record.figures.max = std::max(record.figures.max, time);
     Duration& sum = record.waits[node];
-    sum = std::min(sum, Duration::max() - time) + time;
+    sum = std::min(sum, Duration::max() - time * trains) + time * trains;
   }
 }
 

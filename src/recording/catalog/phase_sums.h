@@ -15,7 +15,7 @@ using TrainWaits = std::array<PhaseWait, kTrainPhases>;  // By TrainPhase.
 // Only the split between `offer` and `verdict` depends on the builder's clock.
 TrainWaits waits_of(const TrainTimes& times, WallTime triggered_at, WallTime decided_at);
 
-void count(RunPhases& phases, const TrainWaits& waits);
+void count(RunPhases& phases, const TrainWaits& waits, std::uint32_t trains = 1);
 // Merges it with an earlier one of the same node and cause. False if that changes nothing.
 bool count(RunPhases& phases, const Delay& delay);
 // No more trains will come.

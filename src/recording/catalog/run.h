@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,8 @@ enum class EndCause : std::uint8_t {
   constants_lost,  // Storage no longer had the constants that its trains need.
 };
 
+struct LedgerRow;
+
 struct Run {
   RunId id{};
   std::uint64_t request = 0;  // Makes a repeated start harmless.
@@ -39,12 +42,13 @@ struct Run {
   bool deleted = false;  // Only its constants are left.
 
   Tally tally;
-  std::uint64_t stored_bytes = 0;                 // Compressed, without parity.
-  std::vector<std::uint64_t> missing_by_module;   // In partial trains.
-  std::map<Reason, std::uint64_t> by_reason;      // Partial and lost trains.
-  TrainId undecided{};                            // The oldest train with no verdict.
-  TrainId newest_decided{};                       // first - 1 if there is none.
-  std::map<TrainId, Verdict> verdicts;            // Until storage has their range's ledger.
+  std::uint64_t stored_bytes = 0;                // Compressed, without parity.
+  std::vector<std::uint64_t> missing_by_module;  // In partial trains.
+  std::map<Reason, std::uint64_t> by_reason;     // Partial and lost trains.
+  TrainId undecided{};                           // The oldest train with no verdict.
+  TrainId newest_decided{};                      // first - 1 if there is none.
+  // By the first train for which each counts, until storage has their range's ledger.
+  std::map<TrainId, Verdict> verdicts;
   std::map<std::uint32_t, Placement> placements;  // One for each range that is wholly decided.
   std::vector<ModuleConstants> constants;         // Dark runs only.
 
@@ -81,9 +85,12 @@ struct Run {
   }
   // The train's tuning, or else the older one that chose its stored frames.
   [[nodiscard]] const Tuning& tuning_of(const Verdict& verdict) const;
+  [[nodiscard]] const Tuning& tuning_of(const LedgerRow& row) const;
+  [[nodiscard]] const Tuning& tuning_of(TrainId saved, AttemptId attempt) const;
   // A result must come from its train's tuning. Frames that an older one chose are accepted
   // without a result, because their builder may have the only copy. So are those of a train in
-  // doubt, whose tuning the catalog may have lost.
+  // doubt, whose tuning the catalog may have lost. A block goes by its first train. If a retuning
+  // came too late to cut it, the catalog drops the results of the trains from there on.
   [[nodiscard]] bool is_in_tune(const Verdict& verdict) const;
   [[nodiscard]] bool contains(TrainId train) const {
     return train >= first && (!last || train <= *last) && (train - first) % step() == 0;
@@ -100,7 +107,38 @@ struct Run {
   [[nodiscard]] TrainId train_number(std::uint64_t number) const { return first + number * step(); }
   // Likewise, its first train with this ID or a higher one.
   [[nodiscard]] TrainId train_from(TrainId id) const { return train_number(trains_before(id)); }
+  // The cell of one of its trains (RunSettings::block_trains). Its last may lie past the run's end.
+  [[nodiscard]] std::uint64_t cell_of(TrainId train) const {
+    return trains_before(train) / settings.cell_trains();
+  }
+  [[nodiscard]] TrainId cell_first(TrainId train) const {
+    return train_number(cell_of(train) * settings.cell_trains());
+  }
+  [[nodiscard]] TrainId cell_last(TrainId train) const {
+    return cell_first(train) + (settings.cell_trains() - 1) * step();
+  }
+  // The last train of a block, or the train itself.
+  [[nodiscard]] TrainId last_of(TrainKey key) const {
+    return key.count == 0 ? key.train : key.train + (key.count - 1) * step();
+  }
+  [[nodiscard]] TrainId last_of(const Verdict& verdict) const {
+    return last_of(verdict.train_key(id));
+  }
+  [[nodiscard]] std::uint32_t offset_in(const Verdict& verdict, TrainId train) const {
+    return static_cast<std::uint32_t>((train - verdict.train) / step());
+  }
+
   [[nodiscard]] bool has_verdict(TrainId train) const;
+  // The one that counts for the train. Null if it has none, or its range is archived.
+  [[nodiscard]] const Verdict* verdict_of(TrainId train) const;
+  // The same in the ledger of its range.
+  [[nodiscard]] const Verdict* verdict_of(TrainId train, const LedgerBlock& ledger) const;
+  // The verdict in that ledger that names the piece's attempt, or null.
+  [[nodiscard]] const Verdict* verdict_of(const PieceKey& piece, const LedgerBlock& ledger) const;
+  // The oldest train without a verdict from `from`, which is one of its trains, up to `through`.
+  [[nodiscard]] std::optional<TrainId> first_open(TrainId from, TrainId through) const;
+  // The trains of the block that have a verdict, or lie past its end. It has the block's first.
+  [[nodiscard]] std::vector<BlockSpan> closed_in(TrainKey block) const;
   [[nodiscard]] bool all_decided() const { return last && undecided > *last; }
   // All trains are decided and all files sealed. For a dark run, its constants are stored too.
   [[nodiscard]] bool finished() const;

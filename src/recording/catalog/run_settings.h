@@ -67,6 +67,9 @@ struct RunSettings {
   // It waits for one series of images, whose first is its first train.
   [[nodiscard]] bool is_armed() const { return identified_by == IdentifiedBy::image_number; }
   [[nodiscard]] bool has_blocks() const { return block_trains > 1; }
+  // A *cell* is the trains from one such multiple to the next.
+  [[nodiscard]] std::uint32_t cell_trains() const { return has_blocks() ? block_trains : 1; }
+  [[nodiscard]] std::uint32_t cells_per_file() const { return trains_per_file / cell_trains(); }
   [[nodiscard]] unsigned frames() const { return frames_of(shape, pulses); }
   [[nodiscard]] std::size_t fragment_bytes() const { return frames() * shape.frame_bytes(); }
   [[nodiscard]] bool subtracts_common_mode() const {

@@ -1,38 +1,55 @@
 #include "catalog/run_sums.h"
 
+#include "catalog/ledger_row.h"
+
 namespace trainline {
+namespace {
+
+void count_outcome(Run& run, const LedgerRow& row, std::uint64_t trains) {
+  if (row.outcome == Outcome::complete) {
+    run.tally.complete += trains;
+  } else if (row.reason == Reason::no_trigger) {
+    run.tally.unused += trains;
+  } else {
+    (row.saved() ? run.tally.partial : run.tally.lost) += trains;
+    run.by_reason[row.reason] += trains;
+  }
+  for (const unsigned module : (ModuleSet::first(row.pieces.size()) - row.good()).members()) {
+    run.missing_by_module[module] += trains;
+  }
+}
+
+void count(Harvest& harvest, const TrainResult& result) {
+  harvest.frames += result.frames;
+  harvest.hits += result.hits;
+  harvest.clipped += result.clipped;
+  harvest.uncalibrated += result.uncalibrated;
+  harvest.invalid += result.invalid;
+  harvest.clipped_for_stages += result.clipped_for_stages;
+  for (const unsigned chips : result.by_frame.doubtful_chips) harvest.doubtful_chips += chips;
+  for (const StageResult& stage : result.stages) {
+    if (stage.state != StageResult::State::done) ++harvest.stage_misses[stage.name];
+  }
+}
+
+bool is_filtered_by_older_tuning(const Run& run, const Verdict& verdict, std::uint32_t offset) {
+  if (run.settings.keep == Keep::all) return false;
+  const TrainId train = verdict.train + offset * run.step();
+  return run.tuning_of(train, verdict.attempt).revision != run.tuning_at(train).revision &&
+         verdict.at(offset).frames < run.settings.frames();
+}
+
+}  // namespace
 
 void count(Run& run, const Verdict& verdict) {
-  if (verdict.outcome == Outcome::complete) {
-    ++run.tally.complete;
-  } else if (verdict.reason == Reason::no_trigger) {
-    ++run.tally.unused;
-  } else {
-    ++(verdict.saved() ? run.tally.partial : run.tally.lost);
-    ++run.by_reason[verdict.reason];
-  }
-  for (unsigned module = 0; module < verdict.pieces.size(); ++module) {
-    run.stored_bytes += verdict.pieces[module].size;
-    if (verdict.pieces[module].size == 0 || verdict.out_of_step.contains(module)) {
-      ++run.missing_by_module[module];
+  run.stored_bytes += stored_bytes(verdict);
+  for (const auto [first, trains] : verdict.alike()) {
+    const LedgerRow row = row_of(verdict, first, run.step());
+    count_outcome(run, row, trains);
+    for (std::uint32_t offset = first; row.saved() && offset < first + trains; ++offset) {
+      if (is_filtered_by_older_tuning(run, verdict, offset)) ++run.filtered_by_older_tuning;
+      if (const TrainResult* result = verdict.result_at(offset)) count(run.harvest, *result);
     }
-  }
-  if (run.tuning_of(verdict).revision != run.tuning_at(verdict.train).revision &&
-      verdict.frames < run.settings.frames()) {
-    ++run.filtered_by_older_tuning;
-  }
-  if (!verdict.result) return;
-  run.harvest.frames += verdict.result->frames;
-  run.harvest.hits += verdict.result->hits;
-  run.harvest.clipped += verdict.result->clipped;
-  run.harvest.uncalibrated += verdict.result->uncalibrated;
-  run.harvest.invalid += verdict.result->invalid;
-  run.harvest.clipped_for_stages += verdict.result->clipped_for_stages;
-  for (const unsigned chips : verdict.result->by_frame.doubtful_chips) {
-    run.harvest.doubtful_chips += chips;
-  }
-  for (const StageResult& stage : verdict.result->stages) {
-    if (stage.state != StageResult::State::done) ++run.harvest.stage_misses[stage.name];
   }
 }
 

@@ -4,8 +4,7 @@
 
 namespace trainline {
 
-// Adds the verdict to the run's sums.
-
+// Adds each train for which the verdict counts to the run's sums.
 void count(Run& run, const Verdict& verdict);
 
 }  // namespace trainline

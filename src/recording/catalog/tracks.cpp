@@ -80,16 +80,15 @@ std::optional<WallTime> latest_trigger(const Beat& beat, TrainId train) {
 std::optional<WallTime> latest_trigger(const Run& run, TrainId train) {
   if (!run.settings.has_own_ids()) return run.settings.beat.trigger_of(train);
   if (train > run.newest_decided) return std::nullopt;
-  const auto own = run.verdicts.find(train);
-  if (own != run.verdicts.end()) return trigger_time(run.settings, own->second);
+  if (const std::optional<WallTime> own = decided_time(run, train)) return own;
   return latest_trigger(run.settings.beat, train).value_or(run.settings.beat.trigger_of(train));
 }
 
 void take_time(const Run& run, Verdict& verdict) {
   if (!run.settings.has_own_ids()) return;
-  const auto own = run.verdicts.find(verdict.train);
-  verdict.time_quality =
-      own != run.verdicts.end() ? own->second.time_quality : TimeQuality::estimated;
+  const Verdict* own = run.verdict_of(verdict.train);
+  verdict.time_quality = own != nullptr ? own->at(run.offset_in(*own, verdict.train)).time_quality
+                                        : TimeQuality::estimated;
   verdict.triggered_at =
       latest_trigger(run, verdict.train).value_or(run.settings.beat.trigger_of(verdict.train));
 }

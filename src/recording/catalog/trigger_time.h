@@ -1,5 +1,8 @@
 #pragma once
 
+#include <cstdint>
+#include <optional>
+
 #include "catalog/run.h"
 
 namespace trainline {
@@ -10,12 +13,19 @@ namespace trainline {
 //   The run's beat follows the verdicts, and is only an estimate to schedule by.
 // - In other runs, and in all of releases up to 0.4.0, the beat gives the time.
 
-inline WallTime trigger_time(const RunSettings& run, const Verdict& verdict) {
-  return verdict.time_quality == TimeQuality::scheduled ? run.beat.trigger_of(verdict.train)
-                                                        : verdict.triggered_at;
+// `offset` is that of a train in the verdict's block.
+inline WallTime trigger_time(const RunSettings& run, const Verdict& verdict,
+                             std::uint32_t offset = 0) {
+  const BlockTrain own = verdict.at(offset);
+  return own.time_quality == TimeQuality::scheduled
+             ? run.beat.trigger_of(verdict.train + std::uint64_t{offset} * run.beat.step)
+             : own.triggered_at;
 }
 
-// Gives a verdict that needs a time, and has none, one that lies between its neighbours'.
+// Of a train whose verdict the catalog still has.
+std::optional<WallTime> decided_time(const Run& run, TrainId train);
+
+// Gives each of its trains that needs a time, and has none, one that lies between its neighbours'.
 void estimate_time(const Run& run, Verdict& verdict);
 
 // For the catalog, once the verdict is the run's: brings its beat and `out_of_step` up to date.

@@ -116,6 +116,50 @@ std::string explain(const Verdict& verdict) {
   return reason + (reason.empty() || verdict.detail.empty() ? "" : "; ") + verdict.detail;
 }
 
+bool Verdict::counts_for(std::uint32_t offset) const {
+  const auto has_it = [offset](const BlockSpan& it) { return it.contains(offset); };
+  return offset < trains() && std::ranges::none_of(trimmed, has_it);
+}
+
+std::vector<BlockSpan> Verdict::live() const {
+  std::vector<BlockSpan> spans;
+  std::uint32_t from = 0;
+  for (const BlockSpan& dead : trimmed) {
+    if (dead.offset > from) spans.push_back({from, dead.offset - from});
+    from = dead.offset + dead.count;
+  }
+  if (from < trains()) spans.push_back({from, trains() - from});
+  return spans;
+}
+
+std::vector<BlockSpan> Verdict::alike() const {
+  if (block.gaps.empty()) return live();
+  std::vector<std::uint32_t> cuts;
+  for (const BlockGap& gap : block.gaps) {
+    cuts.insert(cuts.end(), {gap.trains.offset, gap.trains.offset + gap.trains.count});
+  }
+  std::ranges::sort(cuts);
+  std::vector<BlockSpan> spans;
+  for (const BlockSpan& whole : live()) {
+    const std::uint32_t end = whole.offset + whole.count;
+    for (std::uint32_t from = whole.offset; from < end; from += spans.back().count) {
+      const auto cut = std::ranges::upper_bound(cuts, from);
+      spans.push_back({from, (cut == cuts.end() ? end : std::min(*cut, end)) - from});
+    }
+  }
+  return spans;
+}
+
+BlockTrain Verdict::at(std::uint32_t offset) const {
+  if (block.count == 0) return {frames, triggered_at, time_quality};
+  return offset < block.trains.size() ? block.trains[offset] : BlockTrain{};
+}
+
+const TrainResult* Verdict::result_at(std::uint32_t offset) const {
+  const std::optional<TrainResult>& own = offset < results.size() ? results[offset] : result;
+  return own ? &*own : nullptr;
+}
+
 ModuleSet Verdict::present() const {
   ModuleSet modules;
   for (unsigned module = 0; module < pieces.size() && module < ModuleSet::kCapacity; ++module) {

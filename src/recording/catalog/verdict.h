@@ -58,6 +58,17 @@ struct Verdict {
   std::vector<BlockSpan> trimmed;
 
   [[nodiscard]] bool saved() const { return outcome != Outcome::lost; }
+  // With those that are trimmed.
+  [[nodiscard]] std::uint32_t trains() const { return block.count == 0 ? 1 : block.count; }
+  [[nodiscard]] TrainKey train_key(RunId run) const { return {run, train, block.count}; }
+  [[nodiscard]] bool counts_for(std::uint32_t offset) const;
+  // The trains for which it counts, in order.
+  [[nodiscard]] std::vector<BlockSpan> live() const;
+  // The same, cut wherever a gap begins or ends. So the trains of each have one outcome.
+  [[nodiscard]] std::vector<BlockSpan> alike() const;
+  // These two are of its train at this offset, also if that is a single one.
+  [[nodiscard]] BlockTrain at(std::uint32_t offset) const;
+  [[nodiscard]] const TrainResult* result_at(std::uint32_t offset) const;
   // The modules that have a piece, and those of them whose frames are of this train's trigger.
   [[nodiscard]] ModuleSet present() const;
   [[nodiscard]] ModuleSet good() const;
@@ -79,7 +90,7 @@ std::string explain(const Verdict& verdict);
 // The compressed size of a train's frames.
 std::uint64_t stored_bytes(const Verdict& verdict);
 
-// A range's verdicts in train order, as storage keeps them once the catalog lets go.
+// A range's verdicts in the order of Run::verdicts, as storage keeps them once the catalog lets go.
 using LedgerBlock = std::vector<Verdict>;
 Bytes encode_ledger(const LedgerBlock& block, const std::vector<Readings>& readings = {});
 std::optional<LedgerBlock> decode_ledger(const Bytes& bytes);

@@ -4,7 +4,7 @@
 
 namespace trainline {
 
-// The compare-and-swap: it takes effect only if the train has no verdict yet.
+// The compare-and-swap: it takes effect only for trains that have no verdict yet.
 struct Decide {
   RunId run{};
   Verdict verdict;

@@ -11,6 +11,7 @@ namespace trainline {
 
 namespace {
 
+constexpr std::uint32_t kMostTrainsInRange = 64 * kMostBlockTrains;
 constexpr std::size_t kMostRemembered = 1024;  // Deleted requests, and withdrawn ones.
 
 void remember(std::vector<std::uint64_t>& requests, std::uint64_t request) {
@@ -31,11 +32,13 @@ bool can_have_its_tracks(const StartRun& start, RunId id) {
 }  // namespace
 
 bool is_usable(const RunSettings& settings) {
-  return settings.trains_per_file > 0 && settings.trains_per_file <= kMostTrainsPerFile &&
-         settings.beat.period > 0ns && settings.beat.step > 0 && settings.builders > 0 &&
-         settings.shape.modules > 0 && settings.shape.modules <= ModuleSet::kCapacity &&
-         settings.storage > 0 && settings.storage <= StorageSet::kCapacity &&
-         settings.processing <= Processing::photons &&
+  return settings.trains_per_file > 0 && settings.block_trains <= kMostBlockTrains &&
+         settings.trains_per_file % settings.cell_trains() == 0 &&
+         settings.cells_per_file() <= kMostTrainsPerFile &&
+         settings.trains_per_file <= kMostTrainsInRange && settings.beat.period > 0ns &&
+         settings.beat.step > 0 && settings.builders > 0 && settings.shape.modules > 0 &&
+         settings.shape.modules <= ModuleSet::kCapacity && settings.storage > 0 &&
+         settings.storage <= StorageSet::kCapacity && settings.processing <= Processing::photons &&
          settings.ledger_format >= kOldestCatalogFormat &&
          settings.ledger_format <= kCatalogFormat && settings.keep <= Keep::spots &&
          settings.audited_per_million <= (settings.keep == Keep::all ? 0 : kMillion) &&

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/ledger_row.h"
 #include "catalog/margin.h"
 #include "catalog/phase_sums.h"
 #include "catalog/run_sums.h"
@@ -13,39 +15,81 @@ namespace trainline {
 
 namespace {
 
+// The trains of a block wait for different times. So many samples stand for them.
+constexpr std::uint32_t kWaitSamples = 8;
+
 bool is_well_formed(const Verdict& verdict, unsigned modules) {
   if (!verdict.saved()) return verdict.pieces.empty() && verdict.out_of_step.empty();
   const unsigned present = verdict.present().size();
   const unsigned good = verdict.out_of_step.empty() ? present : verdict.good().size();
+  const bool is_complete = good == modules && verdict.block.gaps.empty();
   return verdict.pieces.size() == modules && present > 0 &&
          verdict.layout.parity.size() <= kMostParityRows &&
          good + verdict.out_of_step.size() == present &&
-         verdict.outcome == (good == modules ? Outcome::complete : Outcome::partial);
+         verdict.outcome == (is_complete ? Outcome::complete : Outcome::partial);
+}
+
+bool has_a_sound_block(const Run& run, const Verdict& verdict) {
+  const TrainBlock& block = verdict.block;
+  const auto is_sound = [&](const BlockGap& gap) {
+    return gap.trains.count != 0 && gap.trains.count <= block.count &&
+           gap.trains.offset <= block.count - gap.trains.count && !gap.modules.empty() &&
+           gap.modules.width() <= run.settings.shape.modules &&
+           (gap.headers.empty() || gap.headers.size() == gap.trains.count);
+  };
+  return run.last_of(verdict) <= run.cell_last(verdict.train) &&
+         (block.trains.size() == block.count || (block.trains.empty() && !verdict.saved())) &&
+         (verdict.results.empty() || verdict.results.size() == block.count) &&
+         (block.count == 0 || (!verdict.result && verdict.out_of_step.empty())) &&
+         std::ranges::all_of(block.gaps, is_sound);
+}
+
+void drop_results_of_older_tuning(const Run& run, Verdict& verdict) {
+  for (std::size_t offset = verdict.results.size(); offset-- > 0;) {
+    if (was_made_with(verdict.attempt, run.tuning_at(verdict.train + offset * run.step()))) return;
+    verdict.results[offset].reset();
+  }
+}
+
+void count_waits(Run& run, const Decide& command) {
+  const Verdict& verdict = command.verdict;
+  const std::uint32_t most = (verdict.trains() + kWaitSamples - 1) / kWaitSamples;
+  for (const auto [first, trains] : verdict.alike()) {
+    if (!verdict.block.gaps.empty() && !row_of(verdict, first, run.step()).saved()) continue;
+    for (std::uint32_t done = 0; done < trains; done += most) {
+      const WallTime triggered = trigger_time(run.settings, verdict, first + done);
+      count(run.phases, waits_of(command.times, triggered, verdict.decided_at),
+            std::min(most, trains - done));
+    }
+  }
 }
 
 }  // namespace
 
-bool Catalog::execute(const Decide& command) {
-  const Verdict& verdict = command.verdict;
+bool Catalog::execute(Decide& command) {
+  Verdict& verdict = command.verdict;
   Run* run = live_run(command.run);
   if (run == nullptr || !run->contains(verdict.train) ||
-      !is_well_formed(verdict, run->settings.shape.modules)) {
+      !is_well_formed(verdict, run->settings.shape.modules) || !has_a_sound_block(*run, verdict)) {
     return false;
   }
-  if (run->has_verdict(verdict.train) || !run->is_in_tune(verdict)) return false;
-  if (is_track(run->id) && verdict.train > find(main_of(run->id))->newest_decided) return false;
+  verdict.trimmed = run->closed_in(verdict.train_key(run->id));
+  const std::vector<BlockSpan> live = verdict.live();
+  if (live.empty() || !run->is_in_tune(verdict)) return false;
+  const TrainId first = verdict.train + live.front().offset * run->step();
+  const TrainId last = verdict.train + (live.back().offset + live.back().count - 1) * run->step();
+  if (is_track(run->id) && last > find(main_of(run->id))->newest_decided) return false;
   if (!meets_floor(*this, *run, verdict)) return false;
-  run->verdicts[verdict.train] = verdict;
+  drop_results_of_older_tuning(*run, verdict);
+  run->verdicts[first] = verdict;
   count(*run, verdict);
-  run->newest_decided = std::max(run->newest_decided, verdict.train);
-  note_reached(verdict.train);
-  while (run->has_verdict(run->undecided)) run->undecided = run->undecided + run->step();
+  run->newest_decided = std::max(run->newest_decided, last);
+  note_reached(last);
+  run->undecided = run->first_open(run->undecided, run->newest_decided)
+                       .value_or(run->newest_decided + run->step());
   follow_verdict(*run, verdict);
-  if (command.times.began != WallTime{}) {
-    count(run->phases,
-          waits_of(command.times, trigger_time(run->settings, verdict), verdict.decided_at));
-  }
-  close_what_is_decided(*run, verdict.train);
+  if (command.times.began != WallTime{}) count_waits(*run, command);
+  close_what_is_decided(*run, first);
   return true;
 }
 
@@ -58,12 +102,9 @@ bool Catalog::execute(const NoteDelay& command) {
 void Catalog::close_what_is_decided(Run& run, TrainId train) {
   if (run.contains(train)) {
     const std::uint32_t range = run.range_of(train).index;
-    const auto first = run.verdicts.find(run.range_first(range));
-    const auto last = run.verdicts.find(run.range_last(range));
-    if (!run.placements.contains(range) && first != run.verdicts.end() &&
-        last != run.verdicts.end() &&
-        static_cast<std::uint64_t>(std::distance(first, last)) ==
-            (last->first - first->first) / run.step()) {
+    const TrainId last = run.range_last(range);
+    if (!run.placements.contains(range) && run.has_verdict(last) &&
+        !run.first_open(run.range_first(range), last)) {
       run.placements[range].ledger = digest_of(run.ledger_bytes(range));
     }
   }

@@ -75,7 +75,7 @@ bool CatalogKeeper::is_needless(const Command& command) const {
     return run != nullptr && record->readings.first < run->unread;
   }
   const auto* decide = std::get_if<Decide>(&command);
-  return decide != nullptr && catalog_.is_closed({decide->run, decide->verdict.train});
+  return decide != nullptr && catalog_.is_closed(decide->verdict.train_key(decide->run));
 }
 
 void CatalogKeeper::on_tick(bool may_compact) {

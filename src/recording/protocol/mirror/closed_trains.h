@@ -9,7 +9,7 @@
 
 namespace trainline {
 
-// What has happened to a node's catalog, apart from verdicts on single trains.
+// What has happened to a node's catalog, apart from verdicts.
 enum class CatalogChange : std::uint8_t {
   command,   // It may have shortened or removed a run.
   replaced,  // Any train may have a verdict now.
@@ -35,6 +35,22 @@ std::vector<TrainKey> closed_among(const std::map<TrainKey, Value>& trains, cons
     auto end = next_run = trains.upper_bound({begin->first.run, TrainId{UINT64_MAX}});
     while (begin != end && take(begin)) ++begin;
     while (begin != end && take(std::prev(end))) --end;
+  }
+  return closed;
+}
+
+// Those that this verdict, which the catalog has just taken, has closed: its own block, and others
+// that overlap it and have no open train left.
+template <class Trains>
+std::vector<TrainKey> closed_by(const Decide& decide, const Trains& trains,
+                                const Catalog& catalog) {
+  std::vector<TrainKey> closed;
+  const Run* run = catalog.find(decide.run);
+  if (run == nullptr) return closed;
+  const TrainKey last{run->id, run->last_of(decide.verdict), UINT32_MAX};
+  for (auto entry = trains.lower_bound(TrainKey{run->id, run->cell_first(decide.verdict.train)});
+       entry != trains.end() && entry->first <= last; ++entry) {
+    if (catalog.is_closed(entry->first)) closed.push_back(entry->first);
   }
   return closed;
 }

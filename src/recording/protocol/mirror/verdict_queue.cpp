@@ -13,18 +13,25 @@ constexpr Duration kRepeatAfter = 300ms;
 constexpr std::size_t kSmallestBatch = 32;
 constexpr std::size_t kLargestBatch = 500;
 constexpr std::size_t kMostResultBytes = 4 << 20;  // In one batch.
+constexpr std::size_t kBytesPerTrainOfBlock = 200;
 // Beyond both of these the oldest are forgotten. The coordinator then adopts those trains from
 // storage.
 constexpr std::size_t kAlwaysKept = 20'000;
 constexpr std::size_t kMostMemory = 1 << 30;
 
+std::size_t frames_with_results(const Verdict& verdict) {
+  const TrainResult* result = verdict.result_at(0);
+  return result == nullptr ? 0 : result->by_frame.lit.size() * verdict.trains();
+}
+
 std::size_t memory_of(const Verdict& verdict) {
   constexpr std::size_t kWithoutFrames = 1024;
-  const auto& result = verdict.result;
-  return kWithoutFrames +
-         (result ? result->by_frame.lit.size() * sizeof(float) *
-                       (2 + result->regions.size() + (result->by_frame.reasons.empty() ? 0 : 1))
-                 : 0);
+  const TrainResult* result = verdict.result_at(0);
+  const std::size_t per_frame = result == nullptr
+                                    ? 0
+                                    : sizeof(float) * (2 + result->regions.size() +
+                                                       (result->by_frame.reasons.empty() ? 0 : 1));
+  return kWithoutFrames * verdict.trains() + per_frame * frames_with_results(verdict);
 }
 
 }  // namespace
@@ -42,7 +49,8 @@ void VerdictQueue::add(TrainKey train, Verdict verdict, const TrainTimes& times)
 
 void VerdictQueue::keep(TrainKey train, Verdict verdict, const TrainTimes& times) {
   if (waiting_.empty()) repeats_ = 0;
-  const std::size_t most = std::max(kAlwaysKept, kMostMemory / memory_of(verdict));
+  const std::size_t most =
+      std::max(kAlwaysKept / verdict.trains(), kMostMemory / memory_of(verdict));
   waiting_[train] = {std::move(verdict), times, host_.now()};
   if (waiting_.size() > most) unshared_.erase(waiting_.extract(waiting_.begin()).key());
 }
@@ -56,6 +64,10 @@ void VerdictQueue::remove_closed(CatalogChange change) {
   for (const TrainKey train : closed_among(waiting_, mirror_.catalog(), change)) remove(train);
 }
 
+void VerdictQueue::remove_closed(const Decide& by) {
+  for (const TrainKey train : closed_by(by, waiting_, mirror_.catalog())) remove(train);
+}
+
 void VerdictQueue::remove_out_of_tune() {
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     const auto& [train, waiting] = *next++;
@@ -66,14 +78,15 @@ void VerdictQueue::remove_out_of_tune() {
 
 Propose VerdictQueue::batch_of(auto&& trains, std::size_t most) const {
   Propose propose;
-  std::size_t frames = 0;
+  std::size_t bytes = 0;
   for (const TrainKey train : trains | std::views::take(most)) {
     const Waiting& waiting = waiting_.at(train);
     if (host_.now() - waiting.since >= kRepeatAfter) {
       propose.commands.emplace_back(Decide{train.run, waiting.verdict, waiting.times});
-      frames += waiting.verdict.result ? waiting.verdict.result->by_frame.lit.size() : 0;
+      bytes += frames_with_results(waiting.verdict) * FrameResults::kMostBytesPerFrame +
+               waiting.verdict.block.count * kBytesPerTrainOfBlock;
     }
-    if (frames * FrameResults::kMostBytesPerFrame > kMostResultBytes) break;
+    if (bytes > kMostResultBytes) break;
   }
   return propose;
 }
@@ -97,7 +110,7 @@ void VerdictQueue::on_tick() {
       batch_of(waiting_ | std::views::keys,
                std::min(kSmallestBatch + 4 * std::exchange(removed_, 0), kLargestBatch));
   const auto& last = std::get<Decide>(propose.commands.back());
-  end_of_batch_ = {last.run, last.verdict.train};
+  end_of_batch_ = last.verdict.train_key(last.run);
   if (is_due) ++repeats_;
   if (const std::optional<NodeId> frontend = next_frontend()) {
     if (is_due || !mirror_.in_contact()) share(*frontend, propose);
@@ -119,7 +132,7 @@ bool VerdictQueue::share(NodeId frontend, const Propose& batch) {
   if (batch.commands.empty()) return false;
   for (const Command& command : batch.commands) {
     const auto& decide = std::get<Decide>(command);
-    unshared_.erase({decide.run, decide.verdict.train});
+    unshared_.erase(decide.verdict.train_key(decide.run));
   }
   host_.send(frontend, batch);
   return true;
@@ -138,12 +151,17 @@ std::vector<std::pair<TrainKey, ModuleSet>> VerdictQueue::take_news() {
 // A long queue is given as one span. That only keeps the coordinator off the trains in between
 // until the queue has drained.
 void VerdictQueue::report(std::vector<TrainSpan>& spans) const {
+  const auto last_of = [this](TrainKey train) {
+    const Run* run = mirror_.catalog().find(train.run);
+    return run == nullptr ? train.train : run->last_of(train);
+  };
   if (waiting_.size() > kSmallestBatch) {
-    spans.push_back({waiting_.begin()->first.train, waiting_.rbegin()->first.train});
+    spans.push_back({waiting_.begin()->first.train, last_of(waiting_.rbegin()->first)});
     return;
   }
   for (const TrainKey train : waiting_ | std::views::keys) {
     add_train(spans, train.train, Reason::none);
+    spans.back().last = last_of(train);
   }
 }
 

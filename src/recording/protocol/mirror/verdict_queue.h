@@ -26,6 +26,7 @@ class VerdictQueue {
   // The train has a verdict, or is to be built again.
   void remove(TrainKey train);
   void remove_closed(CatalogChange change);
+  void remove_closed(const Decide& by);
   // Those that the catalog would refuse because the tuning has changed.
   void remove_out_of_tune();
   void on_tick();
