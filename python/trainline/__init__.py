@@ -6,7 +6,7 @@ from .driver import Driver, Property, Refusal, Setting, Target, command
 from .errors import Failed, Interrupted, Invalid, Refused, TrainlineError, Unknown
 from .hall import Hall, connect
 from .reader import FetchedRun, open_run
-from .records import CommandRecord, Difference, LedgerRow, Phase, Reading, SourceRow, Value
+from .records import CommandRecord, Difference, LedgerRow, Phase, Reading, SourceRow, Step, Value
 from .run import Run
 from .server import Server, serve
 from .source import Receipt, Source
@@ -37,6 +37,7 @@ __all__ = [
     "Setting",
     "Source",
     "SourceRow",
+    "Step",
     "Stream",
     "Subscription",
     "Target",

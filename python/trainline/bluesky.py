@@ -1,6 +1,7 @@
 """Trainline's devices and detector for bluesky's RunEngine. It needs only bluesky's protocols."""
 
 import asyncio
+import math
 import re
 import sys
 import threading
@@ -9,14 +10,14 @@ import warnings
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from types import FrameType
 from typing import Any, ClassVar, Self
 
-from . import _core
+from ._scan import HallClock, StepWriter, axes_in, metadata_in, positions_in
 from .device import Action, Device, _plain
-from .errors import Failed, Interrupted, TrainlineError
+from .errors import Failed, Interrupted, Invalid, TrainlineError
 from .hall import Hall
 from .records import LedgerRow
 from .run import Run
@@ -355,36 +356,30 @@ def _label_in(document: dict[str, Any], name: str) -> Any:
     )
 
 
-class _HallClock:
-    """The hall's time. It is asked for again and again, since any wall clock may step or drift."""
+@dataclass
+class _Step:
+    """Its trains are the first that were triggered in a span of the hall's time."""
 
-    _REST = 20  # So that a front-end that is slow to answer costs a scan only a twentieth.
-
-    def __init__(self, hall: Hall) -> None:
-        self._hall = hall
-        self._ahead = time.time() - time.monotonic()
-        self._due = time.monotonic()
-        self.at(self._due)
-
-    def at(self, instant: float) -> float:
-        """`instant` is a recent one, by `time.monotonic`."""
-        asked, wall = time.monotonic(), time.time()
-        if asked >= self._due:
-            if ahead := _core.clock_ahead(self._hall._config):  # 0 if no front-end answers.
-                self._ahead = wall + ahead - asked
-            self._due = asked + self._REST * (time.monotonic() - asked)
-        return instant + self._ahead
+    after: float
+    until: float = math.inf
+    ended: float = 0  # By `time.monotonic`.
+    rows: list[LedgerRow] = field(default_factory=list)
+    positions: dict[str, float] = field(default_factory=dict)
 
 
 class Detector:
     """Records one run for a whole scan. Each step names the `trains` trains after its trigger.
 
     A step ends when they all have their verdicts. It fails if any was lost, unless `allow_lost`.
+    Without `await_verdicts` it ends as soon as they have been triggered, and a loss fails a later
+    step, or the end of the scan. Either way it becomes a row of the run's table of steps.
     If a further source is missing in a step's trains, the scan ends with a warning.
     `run_options` are those of `Hall.start_run`.
     """
 
     parent = None
+    _MOST_AHEAD_S = 3.0  # Of the verdicts. A scan that has heard none for so long waits for them.
+    _FLUSH_S = 2.0  # The run is stopped only then, so that an export that follows has all steps.
 
     def __init__(
         self,
@@ -393,24 +388,34 @@ class Detector:
         name: str = "detector",
         *,
         allow_lost: bool = False,
+        # Waiting costs each step 0.1 s or more. It is the default because only so can an event say
+        # what was saved. Turn it off for short steps (journal/scans.md).
+        await_verdicts: bool = True,
         **run_options: Any,
     ) -> None:
         if trains < 1:
             raise ValueError("a step needs at least one train")
         self.name = name
-        self.hints = {"fields": [f"{name}_first_train"]}
+        self.hints = {"fields": [f"{name}_first_train" if await_verdicts else f"{name}_step"]}
         self.run: Run | None = None  # The present scan's, or else the last one's.
         self._hall = hall
         self._trains = trains
         self._allow_lost = allow_lost
+        self._await_verdicts = await_verdicts
         self._run_options = run_options
         self._staged = False
         self._labels: dict[str, Any] | None = None  # Those that a scan has given the run.
         self._changed = threading.Condition()
         self._verdicts: dict[int, LedgerRow] = {}
         self._ended: Exception | None = None
-        self._step: dict[str, int] = {}
+        self._values: dict[str, int] = {}  # Of the last step.
         self._step_time = 0.0
+        self._axes: list[str] = []
+        self._unread: _Step | None = None
+        self._unplaced: _Step | None = None  # It has been read, and its event has the positions.
+        self._unsettled: deque[_Step] = deque()  # They await their verdicts.
+        self._steps = self._short_steps = 0
+        self._loss: Failed | None = None  # That no step has raised yet.
         self._taken: set[int] = set()  # The trains of the run's steps.
         self._next = 0  # No step may take an earlier train.
         self._triggers = 0
@@ -419,7 +424,11 @@ class Detector:
     def stage(self) -> list[Self]:
         self.run = self._hall.start_run(**self._run_options)
         self._staged, self._labels = True, None
-        self._clock = _HallClock(self._hall)
+        self._clock = HallClock(self._hall)
+        self._writer = StepWriter(self._hall, self.run.number)
+        self._axes, self._unread, self._unplaced, self._loss = [], None, None, None
+        self._unsettled.clear()
+        self._steps = self._short_steps = 0
         self._verdicts, self._ended, self._next = {}, None, self.run.first_train
         self._taken = set()
         self._follower = threading.Thread(target=self._follow, args=(self.run,), daemon=True)
@@ -427,14 +436,32 @@ class Detector:
         return [self]
 
     def unstage(self) -> list[Self]:
-        if self._staged and self.run:
-            self._staged = False
+        if not (self._staged and self.run):
+            return [self]
+        self._staged = False
+        try:
+            self._place()
+            with self._changed:
+                self._triggers += 1
+                self._changed.notify_all()
+                self._changed.wait_for(lambda: not self._unsettled, self._FLUSH_S)
+            self._writer.flush(self._FLUSH_S)
             # Somebody may have stopped this run, and started another.
             if self.run.refresh().last_train is None:
                 self._hall.stop_run(self.run.number)
             self.run = self.run.wait()
             self._follower.join()
-            self._warn_of_sources(self.run)
+        finally:
+            if lack := self._writer.close():
+                warnings.warn(lack, stacklevel=1)
+        if self._short_steps:
+            warnings.warn(
+                f"{self._short_steps} steps of run {self.run.number} have fewer than "
+                f"{self._trains} trains, since no more were triggered in time",
+                stacklevel=1,
+            )
+        self._warn_of_sources(self.run)
+        self._raise_loss()
         return [self]
 
     def _warn_of_sources(self, run: Run) -> None:
@@ -450,83 +477,172 @@ class Detector:
 
     def take_labels(self, kind: str, document: dict[str, Any]) -> None:
         """After `RE.subscribe(detector.take_labels)`, a scan's metadata `sample`, `proposal` and
-        `comment` label its run. One that cannot be a label only gives a warning.
+        `comment` label its run, the rest becomes the run's metadata, and each step gets the
+        positions of the scan's motors. What the run cannot hold only gives a warning.
 
         If a plan stages the detector once for several scans, one with other labels gets a new run.
         """
+        if kind == "event" and f"{self.name}_run" in document["data"]:
+            self._place(positions_in(document["data"], self._axes))
         if kind != "start" or not (self._staged and self.run):
             return
         labels = {name: _label_in(document, name) for name in ("sample", "proposal", "comment")}
         if self._labels not in (None, labels):
             self.unstage()
             self.stage()
-        self._labels = labels
-        for name, value in labels.items():
-            try:
-                if value is not None:
-                    self.run.edit(**{name: value})
-            except TrainlineError as error:
-                warnings.warn(f"run {self.run.number} has no {name}: {error}", stacklevel=1)
+        self._labels, self._axes = labels, axes_in(document)
+        given = {name: value for name, value in labels.items() if value is not None}
+        self._label(self.run, given, metadata_in(document))
+
+    def _label(self, run: Run, labels: dict[str, Any], metadata: dict[str, Any]) -> None:
+        try:
+            if labels or metadata:
+                run.edit(**labels, metadata=metadata)
+        except TrainlineError as error:
+            if not isinstance(error, Invalid) or len(labels) + len(metadata) == 1:
+                names = ", ".join([*labels, *metadata])
+                warnings.warn(f"run {run.number} has no {names}: {error}", stacklevel=1)
+                return
+            for name, value in labels.items():
+                self._label(run, {name: value}, {})
+            for key, value in metadata.items():
+                self._label(run, {}, {key: value})
 
     def _follow(self, run: Run) -> None:
         ended: Exception = Failed(f"run {run.number} was stopped during the scan")
         try:
             for row in run.follow():
                 with self._changed:
-                    self._verdicts[row.train_id] = row
+                    if row.train_id >= self._next:
+                        self._verdicts[row.train_id] = row
+                    self._settle(run)
                     self._changed.notify_all()
         except Exception as error:
             ended = error
         with self._changed:
             self._ended = ended
+            self._settle(run)
             self._changed.notify_all()
 
     def trigger(self) -> Status:
         if not (self._staged and self.run):
             raise RuntimeError(f"{self.name} is not staged")
         run, now = self.run, time.monotonic()
+        self._place()
         with self._changed:
             self._triggers = trigger = self._triggers + 1
             self._changed.notify_all()
-        self._triggered = Status(lambda: self._collect(run, self._clock.at(now), trigger))
+        take = self._collect if self._await_verdicts else self._stand_still
+        self._triggered = Status(lambda: take(run, now, trigger))
         return self._triggered
 
-    def _rows_after(self, after: float, step: int) -> list[LedgerRow]:
-        """All of a step's, or none. Only its verdict says for sure when a train was triggered."""
-        early = (t + step for t, row in self._verdicts.items() if row.triggered_at <= after)
-        self._next = max([self._next, *early])
-        self._verdicts = {t: row for t, row in self._verdicts.items() if t >= self._next}
-        trains = range(self._next, self._next + self._trains * step, step)
-        decided = all(train in self._verdicts for train in reversed(trains))
-        return [self._verdicts[train] for train in trains] if decided else []
+    def _gather(self, run: Run, step: _Step) -> bool:
+        """Whether it has all its trains. Only its verdict says for sure when one was triggered."""
+        if not step.rows and self._next not in self._verdicts:  # It need not wait for earlier ones.
+            early = (it.train_id for it in self._verdicts.values() if it.triggered_at <= step.after)
+            if (newest := max(early, default=0)) > self._next:
+                self._next = newest
+                self._verdicts = {t: row for t, row in self._verdicts.items() if t >= newest}
+        while len(step.rows) < self._trains:
+            row = self._verdicts.get(self._next)
+            if row is None or row.triggered_at > step.until:
+                return row is not None
+            del self._verdicts[self._next]
+            self._next += run.train_id_step
+            if step.rows or row.triggered_at > step.after:
+                step.rows.append(row)
+        return True
 
-    def _collect(self, run: Run, after: float, trigger: int) -> None:
+    def _judge(self, step: _Step) -> Failed | None:
+        self._taken.update(row.train_id for row in step.rows)
+        lost = [row for row in step.rows if row.outcome == "lost"]
+        if lost and not self._allow_lost:
+            return Failed(f"train {lost[0].train_id} was lost: {lost[0].reason}")
+        return None
+
+    def _collect(self, run: Run, began: float, trigger: int) -> None:
+        step = _Step(began + self._clock.bounds()[1])
         with self._changed:
-            while True:
-                if trigger != self._triggers:  # The scan was paused, and takes this step again.
-                    return
-                enough = len(self._verdicts) >= self._trains
-                if enough and (rows := self._rows_after(after, run.train_id_step)):
-                    break
+            while trigger == self._triggers and not self._gather(run, step):
                 if self._ended:
                     raise self._ended
                 self._changed.wait()
-            self._next = rows[-1].train_id + run.train_id_step
-            self._taken.update(row.train_id for row in rows)
-        lost = [row for row in rows if row.outcome == "lost"]
-        if lost and not self._allow_lost:
-            raise Failed(f"train {lost[0].train_id} was lost: {lost[0].reason}")
-        complete = sum(row.outcome == "complete" for row in rows)
-        values = (run.number, rows[0].train_id, rows[-1].train_id, complete)
-        self._step = dict(zip(self._keys(), values, strict=True))
-        self._step_time = time.time()
+            if trigger != self._triggers:  # The scan was paused, and takes this step again.
+                return
+            if loss := self._judge(step):
+                raise loss
+            complete = sum(row.outcome == "complete" for row in step.rows)
+            self._end(step, run.number, step.rows[0].train_id, step.rows[-1].train_id, complete)
+
+    def _stand_still(self, run: Run, began: float, trigger: int) -> None:
+        """Lasts until the step's trains are surely over, whenever in a period it began."""
+
+        def may_begin() -> bool:
+            is_far_ahead = self._unsettled and self._unsettled[0].ended < began - self._MOST_AHEAD_S
+            return not is_far_ahead or trigger != self._triggers
+
+        with self._changed:
+            if not may_begin():
+                self._changed.wait_for(may_begin)
+                began = time.monotonic()
+            if trigger != self._triggers:
+                return
+            self._raise_loss()
+            if self._ended:
+                raise self._ended
+        least, most = self._clock.bounds()
+        beat = self._hall._config.beat_of_train(run.first_train)
+        period = (
+            beat.trigger_of(run.first_train + run.train_id_step) - beat.trigger_of(run.first_train)
+        ) / 1e9
+        after = max(began + most, run.first_trigger_at - period / 2)
+        # A facility's triggers jitter, and its rate is not exact.
+        until = after + (self._trains * 1.001 + 0.5) * period
+        # The last train may take all of its period.
+        time.sleep(max(0, until + period - least - time.monotonic()))
+        with self._changed:
+            if trigger == self._triggers:
+                self._end(_Step(after, until, time.monotonic()), run.number, self._steps)
+
+    def _end(self, step: _Step, *values: int) -> None:
+        self._values = dict(zip(self._keys(), values, strict=True))
+        self._unread, self._step_time = step, time.time()
+
+    def _place(self, positions: dict[str, float] | None = None) -> None:
+        """The step that was read last goes on to the run's table."""
+        with self._changed:
+            step, self._unplaced = self._unplaced, None
+            if step and self.run:
+                step.positions = positions or {}
+                self._unsettled.append(step)
+                self._settle(self.run)
+
+    def _settle(self, run: Run) -> None:
+        while self._unsettled and (self._gather(run, self._unsettled[0]) or self._ended):
+            step = self._unsettled.popleft()
+            self._loss = self._loss or self._judge(step)
+            if len(step.rows) < self._trains:
+                self._short_steps += 1
+                if self._next not in self._verdicts:  # No more will come.
+                    self._loss = self._loss or Failed(str(self._ended))
+            first = step.rows[0].train_id if step.rows else self._next
+            self._writer.add(first, len(step.rows), step.positions)
+
+    def _raise_loss(self) -> None:
+        loss, self._loss = self._loss, None
+        if loss:
+            raise loss
 
     def _keys(self) -> list[str]:
-        return [f"{self.name}_{key}" for key in ("run", "first_train", "last_train", "complete")]
+        keys = ("first_train", "last_train", "complete") if self._await_verdicts else ("step",)
+        return [f"{self.name}_{key}" for key in ("run", *keys)]
 
     def read(self) -> Documents:
         _complete(self._triggered)
-        return {key: {"value": n, "timestamp": self._step_time} for key, n in self._step.items()}
+        if self._unread:
+            self._unplaced, self._unread = self._unread, None
+            self._steps += 1
+        return {key: {"value": n, "timestamp": self._step_time} for key, n in self._values.items()}
 
     def describe(self) -> Documents:
         source = "trainline://ledger"

@@ -130,25 +130,40 @@ class Hall:
         proposal: int | None = None,
         comment: str | None = None,
         sources: Iterable[str] | None = None,
+        metadata: Mapping[str, Any] | None = None,
+        queue: bool = False,
     ) -> Run:
         """Without `trains`, the run lasts until `stop_run`.
 
         `pulses` are the IDs of the pulses that each train has, and `cells` their memory cells.
         `also_keep` is the percentage of all frames that is kept whatever they hold.
         `sources` are those of the `[[sources]]` to record: by default all, or none in a dark run.
+        `metadata` are free keys, with any values that JSON can hold.
+        With `queue`, if runs have triggers to come, it begins on the trigger after their last.
         """
         if trains is not None and not 1 <= trains <= 10**9:
             raise Invalid("a run has from 1 to 1,000,000,000 trains")
-        labels = labels_of(sample, proposal, comment)
+        labels = labels_of(sample, proposal, comment, metadata)
         ids, in_cells = pulse_list("pulses", pulses), pulse_list("cells", cells)
         chosen = None if sources is None else _names(sources)
         run = _core.start_run(
-            self._config, trains, dark, processing, keep, labels, ids, in_cells, also_keep, chosen
+            self._config,
+            trains,
+            dark,
+            processing,
+            keep,
+            labels,
+            ids,
+            in_cells,
+            also_keep,
+            chosen,
+            queue,
         )
         return Run._of(self._config, run)
 
     def stop_run(self, number: int | None = None) -> Run | None:
-        """Stops the run that is recording, if there is one. With `number`, it stops no other."""
+        """Stops the run that is recording, if there is one, and those that are queued behind it.
+        With `number`, it stops no other."""
         run = _core.stop_run(self._config, number)
         return Run._of(self._config, run) if run else None
 
@@ -158,12 +173,14 @@ class Hall:
         sample: str | None = None,
         proposal: int | None = None,
         comment: str | None = None,
+        metadata: Mapping[str, Any] | None = None,
         since: date | None = None,
         until: date | None = None,
     ) -> list[Run]:
         """Those whose sample fits the pattern `sample`, that have this proposal, whose comment
-        contains `comment`, and that began between two dates or datetimes, both included."""
-        wanted = labels_of(sample, proposal, comment)
+        contains `comment`, that have this `metadata`, and that began between two dates or
+        datetimes, both included."""
+        wanted = labels_of(sample, proposal, comment, metadata)
         first = -math.inf if since is None else _unix_time(since, datetime.min)
         last = math.inf if until is None else _unix_time(until, datetime.max)
         runs = (Run._of(self._config, run) for run in _core.runs(self._config) if wanted.match(run))

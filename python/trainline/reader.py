@@ -1,5 +1,6 @@
 """Reads the frames and arrays of a fetched run, with no hall."""
 
+import json
 import math
 import operator
 import os
@@ -18,6 +19,7 @@ from numpy.typing import NDArray
 
 from . import _core
 from .errors import Failed, Invalid
+from .records import Step
 
 _Result = TypeVar("_Result")
 _MOST_GAPS_NAMED = 10
@@ -129,6 +131,15 @@ class FetchedRun:
             return np.full((count, *out.shape[1:]), np.nan if calibrated else lacking, dtype)
 
         return self._ask(read)
+
+    @property
+    def metadata(self) -> dict[str, Any]:
+        """The run's free keys and their values."""
+        return dict(json.loads(self._ask(_core.RunReader.scan)[0]))
+
+    def steps(self) -> list[Step]:
+        """Those steps of the run's scan that have some of the folder's trains."""
+        return [Step(*it) for it in self._ask(_core.RunReader.scan)[1]]
 
     def arrays(self, source: str, train: int) -> dict[str, NDArray[Any]] | None:
         """What a further source handed in for one train, or None if the folder has nothing."""

@@ -49,6 +49,16 @@ class Phase(NamedTuple):
     waited_for: str
 
 
+class Step(NamedTuple):
+    """Consecutive trains of a run, during which a scan's motors stood still."""
+
+    number: int  # From 0.
+    first_train: int
+    last_train: int  # Just before the first, if it has no trains.
+    trains: int
+    positions: dict[str, float]
+
+
 class SourceRow(NamedTuple):
     train_id: int
     outcome: Literal["stored", "missing"]

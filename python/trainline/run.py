@@ -3,7 +3,7 @@ import operator
 import os
 import threading
 import warnings
-from collections.abc import Generator, Iterable
+from collections.abc import Generator, Iterable, Mapping
 from dataclasses import InitVar, dataclass, field
 from itertools import islice
 from os import PathLike
@@ -13,14 +13,35 @@ from typing import Any, Literal, Self
 
 from . import _core
 from .errors import Failed, Invalid
-from .records import LedgerRow, Phase, SourceRow
+from .records import LedgerRow, Phase, SourceRow, Step
 
 _MOST_PULSES = 2700
 
 
-def labels_of(sample: str | None, proposal: int | None, comment: str | None) -> _core.Labels:
+def _as_json(key: str, value: Any) -> str:
+    """Empty for None, which stands for no value."""
     try:
-        return _core.Labels(sample, None if proposal is None else operator.index(proposal), comment)
+        text = json.dumps(value, allow_nan=False, default=lambda it: it.tolist())
+    except (AttributeError, TypeError, ValueError, RecursionError):
+        raise Invalid(
+            f"the value of {key} must be text, a finite number, or a list or dictionary of those"
+        ) from None
+    return "" if value is None else text
+
+
+def labels_of(
+    sample: str | None,
+    proposal: int | None,
+    comment: str | None,
+    metadata: Mapping[str, Any] | None,
+) -> _core.Labels:
+    metadata = {} if metadata is None else metadata
+    if not isinstance(metadata, Mapping) or not all(isinstance(it, str) for it in metadata):
+        raise Invalid("metadata is a dictionary whose keys are text")
+    values = {key: _as_json(key, value) for key, value in metadata.items()}
+    try:
+        number = None if proposal is None else operator.index(proposal)
+        return _core.Labels(sample, number, comment, values)
     except TypeError:
         raise Invalid(
             "a sample and a comment are text, and a proposal is a whole number of at most 32 bits"
@@ -60,7 +81,7 @@ class Run:
     last_train: int | None = field(compare=False)  # None while it is open-ended.
     processing: str
     dark: bool
-    state: Literal["recording", "draining", "finished"] = field(compare=False)
+    state: Literal["queued", "recording", "draining", "finished"] = field(compare=False)
     complete: int = field(compare=False)
     partial: int = field(compare=False)
     lost: int = field(compare=False)
@@ -74,6 +95,7 @@ class Run:
     hits: int = field(repr=False, compare=False)
     stored_bytes: int = field(repr=False, compare=False)
     unverified: bool = field(repr=False, compare=False)  # No header proves its trains' triggers.
+    metadata: dict[str, Any] = field(repr=False, compare=False)
 
     def __post_init__(self, config: _core.Config) -> None:
         self._config = config
@@ -90,13 +112,38 @@ class Run:
         return self._update(_core.run(self._config, self.number))
 
     def edit(
-        self, *, sample: str | None = None, proposal: int | None = None, comment: str | None = None
+        self,
+        *,
+        sample: str | None = None,
+        proposal: int | None = None,
+        comment: str | None = None,
+        metadata: Mapping[str, Any] | None = None,
     ) -> Self:
-        """Changes the labels that are given. An empty text, or 0, removes one."""
-        labels = labels_of(sample, proposal, comment)
+        """Changes the labels that are given. An empty text, or 0, removes one.
+        Of the metadata, only the keys that are given change, and None removes one."""
+        labels = labels_of(sample, proposal, comment, metadata)
         edited = self._of(self._config, _core.edit_labels(self._config, self.number, labels))
         self.sample, self.proposal, self.comment = edited.sample, edited.proposal, edited.comment
+        self.metadata = edited.metadata
         return self
+
+    def steps(self) -> list[Step]:
+        """The steps of its scan so far."""
+        return [Step(*it) for it in _core.run(self._config, self.number).steps()]
+
+    def add_step(
+        self, first_train: int, last_train: int, positions: Mapping[str, float] | None = None
+    ) -> None:
+        """Notes that these trains were a step, after those that the run has already."""
+        try:
+            first, last = operator.index(first_train), operator.index(last_train)
+            where = {str(name): float(it) for name, it in (positions or {}).items()}
+        except (AttributeError, TypeError, ValueError):
+            raise Invalid("a step has two train IDs, and a dictionary of numbers") from None
+        between, rest = divmod(last - first, self.train_id_step)
+        if not 0 <= first <= last < 2**63 or rest:
+            raise Invalid(f"{first} to {last} are not trains of run {self.number}")
+        _core.add_steps(self._config, self.number, len(self.steps()), [(first, between + 1, where)])
 
     def wait(self) -> Self:
         """Returns when every train has its verdict and the files are sealed."""

@@ -4,6 +4,7 @@
 
 #include "base/time_text.h"
 #include "catalog/mode_names.h"
+#include "catalog/run_queue.h"
 #include "catalog/trigger_time.h"
 #include "client/nodes/status_probe.h"
 #include "client/runs/run_json.h"
@@ -181,7 +182,8 @@ class HallWatch final : public Node {
     if (!in_contact) timeline_.doubt_until(now);
     timeline_.follow(config_.detector.beat.from(mirror_.newest_train()));
     timeline_.forget_old(now);
-    const Run* run = catalog.find(catalog.newest_run());
+    const std::vector<const Run*> queue = run_queue(catalog, now);
+    const Run* run = queue.size() > 1 ? queue.front() : catalog.find(catalog.newest_run());
     const LiveTrain* live = feed_.newest();
     bulletin_.publish(
         Topic::trains,

@@ -55,6 +55,20 @@ std::vector<hsize_t> extent_of(hid_t dataset) {
   return extent;
 }
 
+std::vector<std::string> read_texts(hid_t file, const std::string& path) {
+  const Handle dataset(H5Dopen2(file, path.c_str(), H5P_DEFAULT));
+  const Handle type(H5Dget_type(dataset));
+  const std::size_t size = H5Tget_size(type);
+  std::string padded(size * checked(H5Sget_simple_extent_npoints(Handle(H5Dget_space(dataset)))),
+                     0);
+  checked(H5Dread(dataset, type, H5S_ALL, H5S_ALL, H5P_DEFAULT, padded.data()));
+  std::vector<std::string> texts;
+  for (std::size_t at = 0; at < padded.size(); at += size) {
+    texts.push_back(padded.substr(at, std::min(size, padded.find('\0', at) - at)));
+  }
+  return texts;
+}
+
 double number_attribute(hid_t object, const char* name) {
   const Handle attribute(H5Aopen(object, name, H5P_DEFAULT));
   if (H5Sget_simple_extent_npoints(Handle(H5Aget_space(attribute))) != 1) {

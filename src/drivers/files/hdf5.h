@@ -67,6 +67,12 @@ std::vector<T> read_all(hid_t file, const std::string& path) {
   checked(H5Dread(dataset, hdf5::type_of<T>(), H5S_ALL, H5S_ALL, H5P_DEFAULT, values.data()));
   return values;
 }
+// Those that write_texts wrote.
+std::vector<std::string> read_texts(hid_t file, const std::string& path);
+// All but the last part of the path must exist.
+inline bool has(hid_t file, const std::string& path) {
+  return checked(H5Lexists(file, path.c_str(), H5P_DEFAULT)) != 0;
+}
 double number_attribute(hid_t object, const char* name);
 // One that set_attribute wrote.
 std::string text_attribute(hid_t object, const char* name);

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include <boost/algorithm/string/trim.hpp>
 #include <iostream>
 #include <memory>
 
@@ -158,6 +159,21 @@ void add_choice(CLI::App& command, const std::string& option, const std::string&
       ->type_name("NAME");
 }
 
+// A value that is JSON, such as a number, keeps its type. Any other is text.
+void read_key_and_value(const std::string& text, SomeLabels& labels) {
+  const std::size_t sign = text.find('=');
+  if (sign == std::string::npos) {
+    throw CLI::ValidationError("--meta", "give KEY=VALUE, such as fluence=1.5");
+  }
+  const std::string value = boost::trim_copy(text.substr(sign + 1));
+  try {
+    labels.metadata[boost::trim_copy(text.substr(0, sign))] =
+        value.empty() || nlohmann::json::accept(value) ? value : nlohmann::json(value).dump();
+  } catch (const nlohmann::json::type_error&) {
+    throw CLI::ValidationError("--meta", "give text in UTF-8");
+  }
+}
+
 void add_labels(CLI::App& command, SomeLabels& labels, const std::string& lead,
                 const std::string& comment_help) {
   command
@@ -177,6 +193,12 @@ void add_labels(CLI::App& command, SomeLabels& labels, const std::string& lead,
       .add_option_function<std::string>(
           "--comment", [&labels](const std::string& text) { labels.comment = text; }, comment_help)
       ->type_name("TEXT");
+  command
+      .add_option_function<std::string>(
+          "--meta", [&labels](const std::string& text) { read_key_and_value(text, labels); },
+          lead + " value of a free key; can be repeated")
+      ->trigger_on_parse()
+      ->type_name("KEY=VALUE");
 }
 
 void add_start(Commands& commands) {
@@ -230,6 +252,8 @@ void add_start(Commands& commands) {
       ->allow_extra_args(false)
       ->type_name("LIST");
   add_labels(command, request.labels, "Label it with this", "Label it with this comment");
+  command.add_flag("--queue", request.may_queue,
+                   "If runs have triggers to come, begin on the trigger after their last");
   command.add_flag("--wait", options->wait, "Then wait for the run, as `run wait` does");
 }
 
@@ -260,7 +284,8 @@ void add_list(Commands& commands) {
 const Registration kRunCommands([](Commands& commands) {
   commands.add_group("run", "Start, stop, list and delete runs");
   add_start(commands);
-  add_client_command(commands, "run stop", "Stop the run that is recording", stop);
+  add_client_command(commands, "run stop", "Stop the run that is recording, and those queued",
+                     stop);
   add_list(commands);
   const auto labels = std::make_shared<SomeLabels>();
   add_labels(add_command_on_run(commands, "run edit", "Change a run's labels; \"\" removes one",

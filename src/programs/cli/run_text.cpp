@@ -11,6 +11,7 @@
 #include "catalog/exports.h"
 #include "catalog/unverified.h"
 #include "cli/constants_text.h"
+#include "cli/step_text.h"
 #include "cli/terminal.h"
 #include "client/runs/damage_report.h"
 #include "client/runs/phase_report.h"
@@ -292,6 +293,7 @@ Json summary_json(const RunSummary& summary) {
     for (const auto& [reason, count] : track.by_reason)
       source["reasons"][reason_text(reason)] = count;
   }
+  object["steps"] = steps_json(run);
   object["phases"] = phases_json(run);
   object["delays"] = delays_json(run);
   object["warnings"] = warnings(summary);
@@ -299,8 +301,8 @@ Json summary_json(const RunSummary& summary) {
 }
 
 std::string started_text(const Run& run) {
-  return fmt::format("Run {} started: {}; {}.\n", raw(run.id), trains_text(run),
-                     processing_text(run.settings));
+  return fmt::format("Run {} {}: {}; {}.\n", raw(run.id), run.was_queued ? "is queued" : "started",
+                     trains_text(run), processing_text(run.settings));
 }
 
 std::string summary_text(const RunSummary& summary) {
@@ -309,10 +311,12 @@ std::string summary_text(const RunSummary& summary) {
                                  state_now(summary) == RunState::finished ? "has" : "is",
                                  state_name(state_now(summary)), trains_text(run));
   for (const auto& [name, value] : labels_of(run)) add_field(text, name, {value});
+  add_field(text, "Metadata", metadata_lines(run));
   add_field(text, "Started", {local_time_text(first_trigger(run))});
   add_field(text, "Trains",
             {fmt::format("{} complete, {} partial, {} lost", run.tally.complete, run.tally.partial,
                          run.tally.lost)});
+  add_field(text, "Steps", step_lines(run));
   add_field(text, "Reasons", reason_lines(run));
   add_field(text, "Missing", missing_lines(run));
   add_field(text, "Destroyed", damage_lines(run));

@@ -6,11 +6,13 @@
 #include "catalog/run_folder_name.h"
 #include "client/error.h"
 #include "files/hdf5.h"
+#include "files/reading/fetched_scan.h"
 #include "files/reading/run_reader.h"
 #include "files/reading/source_reader.h"
 #include "python/array_specs.h"
 #include "python/bindings.h"
 #include "python/gil.h"
+#include "python/steps.h"
 
 namespace py = pybind11;
 
@@ -134,6 +136,13 @@ void bind_reader(py::module_& module) {
       .def("frames_by_ledger",
            [](RunReader& reader, std::uint64_t train) {
              return unlocked([&] { return reader.frames_by_ledger(TrainId{train}); });
+           })
+      .def("scan",
+           [](const RunReader& reader) {
+             const FetchedScan scan = unlocked([&] {
+               return read_scan(reader.index().folder, reader.index().run, reader.processing());
+             });
+             return std::pair(scan.metadata, fields_of(scan.steps));
            })
       .def("open_sources", open_sources)
       .def("read", read);

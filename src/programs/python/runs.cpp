@@ -13,6 +13,7 @@
 #include "client/runs/whole_run.h"
 #include "python/bindings.h"
 #include "python/gil.h"
+#include "python/steps.h"
 
 namespace py = pybind11;
 
@@ -32,14 +33,15 @@ RunSummary start(const Config& config, std::optional<std::uint64_t> trains, bool
                  const std::optional<std::string>& processing, const std::string& keep,
                  const SomeLabels& labels, std::vector<std::uint16_t> pulses,
                  std::vector<std::uint16_t> cells, std::optional<double> also_keep,
-                 std::optional<std::vector<std::string>> sources) {
+                 std::optional<std::vector<std::string>> sources, bool queue) {
   RunRequest request{.trains = trains,
                      .dark = dark,
                      .keep = keep_named(keep),
                      .labels = labels,
                      .pulses = {std::move(pulses), std::move(cells)},
                      .also_keep = also_keep,
-                     .sources = std::move(sources)};
+                     .sources = std::move(sources),
+                     .may_queue = queue};
   if (processing) request.processing = processing_named(*processing);
   return {.run = interruptible(config).start_run(request)};
 }
@@ -77,6 +79,17 @@ std::pair<std::vector<std::string>, std::vector<std::string>> fetch(
         "Run {} is still recording. Fetch it again for the rest, or use follow=True.", run));
   }
   return {report.losses, report.notes};
+}
+
+void add_steps(
+    const Config& config, std::uint32_t run, std::uint32_t number,
+    const std::vector<std::tuple<std::uint64_t, std::uint64_t, std::map<std::string, double>>>&
+        given) {
+  std::vector<ScanStep> steps;
+  steps.reserve(given.size());
+  for (const auto& [first, trains, positions] : given)
+    steps.push_back({TrainId{first}, trains, positions});
+  interruptible(config).add_steps(RunId{run}, number, steps);
 }
 
 using SourceRow = std::tuple<std::uint64_t, std::string_view, std::string_view>;
@@ -128,7 +141,8 @@ py::tuple fields(const RunSummary& summary) {
       run.tally.complete, run.tally.partial, run.tally.lost, run.step(), or_none(labels.sample),
       or_none(labels.proposal), or_none(labels.comment), listed(&Pulse::id), listed(&Pulse::cell),
       to_seconds(run.settings.beat.trigger_of(run.first)), run.harvest.hits, run.stored_bytes,
-      has_unverified_trains(run.settings));
+      has_unverified_trains(run.settings),
+      py::module_::import("json").attr("loads")(metadata_json(labels)));
 }
 
 }  // namespace
@@ -138,12 +152,13 @@ void bind_runs(py::module_& module) {
   using Id = std::uint32_t;
   py::class_<RunSummary>(module, "Run")
       .def("fields", fields)
+      .def("steps", [](const RunSummary& summary) { return fields_of(steps_of(summary.run)); })
       .def("phases", [](const RunSummary& summary) {
         return std::pair(phases_json(summary.run).dump(), delay_warnings(summary.run));
       });
   using Text = std::optional<std::string>;
   py::class_<SomeLabels>(module, "Labels")
-      .def(py::init<Text, std::optional<std::uint32_t>, Text>())
+      .def(py::init<Text, std::optional<std::uint32_t>, Text, std::map<std::string, std::string>>())
       .def("match", [](const SomeLabels& labels, const RunSummary& summary) {
         return labels.match(summary.run.settings.labels);
       });
@@ -154,6 +169,7 @@ void bind_runs(py::module_& module) {
             return RunSummary{.run = interruptible(config).edit_labels(RunId{run}, labels)};
           },
           unlocked)
+      .def("add_steps", add_steps, unlocked)
       .def("ledger", ledger, unlocked)
       .def("source_ledgers", source_ledgers, unlocked)
       .def("clock_ahead", clock_ahead, unlocked)

@@ -28,4 +28,14 @@ std::vector<Command> stops_of(const std::vector<const Run*>& queue, TrainId last
   return stops;
 }
 
+const Run& head_of_stopped_queue(const Catalog& catalog, const Run& newest) {
+  const Run* head = &newest;
+  while (head->was_queued && head->last < head->first) {
+    const Run* before = catalog.find(RunId{raw(head->id) - 1});
+    if (before == nullptr || before->deleted || before->end_cause != EndCause::stopped) break;
+    head = before;
+  }
+  return *head;
+}
+
 }  // namespace trainline

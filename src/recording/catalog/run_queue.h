@@ -18,5 +18,7 @@ std::vector<const Run*> run_queue(const Catalog& catalog, WallTime time);
 
 // Ends them all at this train. Those that would begin later are left with no trains.
 std::vector<Command> stops_of(const std::vector<const Run*>& queue, TrainId last, EndCause cause);
+// Of a queue that was ended so, the run that was recording then.
+const Run& head_of_stopped_queue(const Catalog& catalog, const Run& newest);
 
 }  // namespace trainline

@@ -54,6 +54,7 @@ bool BatchFetch::advance() {
     if (!batch_.files) {
       const Run& run = context_.session.run(context_.run);
       batch_.label_edits = run.settings.labels.edits;
+      batch_.steps = steps_in(run, batch_);
       batch_.given_up = given_up_in(run, batch_);
       batch_.layout = layout_of(run.settings);
     }

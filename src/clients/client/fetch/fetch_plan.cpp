@@ -21,6 +21,11 @@ std::uint64_t given_up_in(const Run& run, const Manifest::Batch& batch) {
   return fragments;
 }
 
+std::uint64_t steps_in(const Run& run, const Manifest::Batch& batch) {
+  const bool has_tables = batch.kind == Manifest::Batch::Kind::tables;
+  return has_tables ? count_steps_among(run, batch.first, batch.last) : 0;
+}
+
 void count_unnoted_given_up(Manifest& manifest, const Run& run) {
   if (manifest.selection != Manifest::Selection{ModuleSet::first(run.settings.shape.modules)})
     return;
@@ -76,7 +81,8 @@ std::optional<FetchPlan::Batch> FetchPlan::join(Batch::Kind kind, TrainId first,
     }
     return !batch.files ||
            (batch.label_edits == run_.settings.labels.edits &&
-            batch.given_up == given_up_in(run_, batch) && batch.layout >= layout_of(run_.settings));
+            batch.steps >= steps_in(run_, batch) && batch.given_up == given_up_in(run_, batch) &&
+            batch.layout >= layout_of(run_.settings));
   };
   bool is_there = false;
   if (const auto sequence = final_sequence(joined)) {

@@ -13,6 +13,8 @@ std::uint32_t layout_of(const RunSettings& run);
 // How many fragments the batch lacks for now, as their trains have no verdict. Releases up to 0.4.0
 // also counted trains that were given up, so their batches are renewed once.
 std::uint64_t given_up_in(const Run& run, const Manifest::Batch& batch);
+// How many of the run's steps its tables would list.
+std::uint64_t steps_in(const Run& run, const Manifest::Batch& batch);
 // Exports by 0.3.1 and earlier noted no such count. If the batches without one lack saved frames,
 // this takes all their fragments for given up, so that they are renewed.
 void count_unnoted_given_up(Manifest& manifest, const Run& run);

@@ -103,19 +103,20 @@ class TablesFetch final : public BatchFetch {
     part.last = batch().last;
     std::erase_if(verdicts_, [&](const Verdict& verdict) { return !part.contains(verdict.train); });
     TableForm form = has_neighbours() ? context().table_form.value_or(TableForm{}) : TableForm{};
-    written_.start(
-        session_.host(), [folder = folder(), part = std::move(part), sequence = batch().sequence,
-                          verdicts = std::move(verdicts_), readings = std::move(readings_),
-                          arrays = arrays_, form = std::move(form)] {
-          Tables tables{.form = form};
-          if (!readings.empty()) {
-            tables.files.push_back(
-                export_readings(folder, part, readings, *arrays, sequence, tables.form, verdicts));
-          }
-          arrays->clear();
-          tables.files.push_back(export_ledger(folder, part, verdicts, sequence, tables.form));
-          return tables;
-        });
+    written_.start(session_.host(), [folder = folder(), part = std::move(part),
+                                     sequence = batch().sequence, verdicts = std::move(verdicts_),
+                                     readings = std::move(readings_), arrays = arrays_,
+                                     form = std::move(form),
+                                     steps = steps_among(run(), batch().first, batch().last)] {
+      Tables tables{.form = form};
+      if (!readings.empty()) {
+        tables.files.push_back(
+            export_readings(folder, part, readings, *arrays, sequence, tables.form, verdicts));
+      }
+      arrays->clear();
+      tables.files.push_back(export_ledger(folder, part, verdicts, sequence, tables.form, steps));
+      return tables;
+    });
   }
 
   Session& session_;

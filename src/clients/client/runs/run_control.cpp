@@ -46,8 +46,9 @@ Session::Step stop_step(Session& session, std::optional<RunId> run, RunId& stopp
       const Catalog& catalog = session.catalog();
       const Run* target = run ? &session.run(*run) : catalog.find(run_to_stop(catalog));
       was_stopped = target != nullptr && target->end_cause == EndCause::stopped;
-      retrier.emplace(session.host(), session.mirror(),
-                      StopRequest{id, target != nullptr ? target->id : RunId{}});
+      retrier.emplace(
+          session.host(), session.mirror(),
+          StopRequest{id, target != nullptr ? target->id : RunId{}, /*with_queue=*/!run});
     }
     std::optional<Reply> reply = session.take_reply(id);
     if (!reply) deadline.require_wanted();

@@ -28,7 +28,7 @@ RunState state_of(const Run& run, WallTime now) {
 }
 
 std::string_view state_name(RunState state) {
-  return std::array{"recording", "draining", "finished"}.at(raw(state));
+  return std::array{"queued", "recording", "draining", "finished"}.at(raw(state));
 }
 
 Processing processing_named(std::string_view name) {

@@ -12,7 +12,8 @@ namespace trainline {
 
 // What follows from a run's entry in the catalog.
 
-enum class RunState : std::uint8_t { recording, draining, finished };
+enum class RunState : std::uint8_t { queued, recording, draining, finished };
+// A queued run counts as recording, since it has triggers to come. See whole_run.h.
 RunState state_of(const Run& run, WallTime now);
 std::string_view state_name(RunState state);
 

@@ -12,6 +12,10 @@ namespace trainline {
 
 inline RunState state_of(const Run& run, std::span<const Run> tracks, WallTime now) {
   const RunState own = state_of(run, now);
+  if (own == RunState::recording && run.was_queued && run.tally.total() == 0 &&
+      run.settings.beat.trigger_of(run.first) > now) {
+    return RunState::queued;
+  }
   return std::ranges::all_of(tracks, &Run::finished) ? own : std::min(own, RunState::draining);
 }
 

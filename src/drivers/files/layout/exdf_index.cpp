@@ -22,6 +22,9 @@ void write_metadata(hid_t file, RangeKey sequence, const RunLabels& labels,
        {std::pair("sample", labels.sample), {"comment", labels.comment}}) {
     if (!text.empty()) hdf5::write_texts(metadata, name, {text}, H5T_CSET_UTF8);
   }
+  if (!labels.metadata.empty()) {
+    hdf5::write_texts(metadata, kMetadataName, {metadata_json(labels)}, H5T_CSET_UTF8);
+  }
   write_array(metadata, "sequenceNumber", std::array{sequence.index});
   std::vector<std::string> ids, roots, names, reductions;
   for (const ExdfSource& source : sources) {

@@ -14,6 +14,8 @@
 
 namespace trainline {
 
+inline constexpr const char* kMetadataName = "userMetadata";  // A run's free keys, as JSON.
+
 // The section for records of what was left out, which EXtra-data shows as `run.auxiliary`.
 inline constexpr const char* kReduction = "REDUCTION";
 

@@ -16,6 +16,7 @@
 #include "files/hdf5.h"
 #include "files/layout/exdf_index.h"
 #include "files/layout/result_table.h"
+#include "files/layout/step_table.h"
 #include "files/names.h"
 #include "files/whole_file.h"
 #include "processing/calibration/constants.h"
@@ -310,7 +311,8 @@ fs::path export_readings(const fs::path& folder, const Run& run,
 }
 
 fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerBlock& verdicts,
-                       std::uint32_t sequence, TableForm& form) {
+                       std::uint32_t sequence, TableForm& form,
+                       const std::vector<ListedStep>& steps) {
   std::vector<std::uint64_t> trains, decided;
   std::vector<std::uint32_t> frames;
   std::vector<std::uint8_t> unverified;
@@ -343,6 +345,7 @@ fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerBlock
         hdf5::write_text_column(group, "timeQuality", qualities);
         if (has_unverified_trains(run.settings)) write_array(group, "unverified", unverified);
         write_out_of_step(file, verdicts);
+        write_steps(file, steps);
         write_results(create_group(file, std::string("INSTRUMENT/") + kResultsSource), run,
                       verdicts, form);
       });

@@ -29,7 +29,7 @@ std::filesystem::path export_readings(const std::filesystem::path& folder, const
 // `verdicts` has one for each of those trains, in order.
 std::filesystem::path export_ledger(const std::filesystem::path& folder, const Run& run,
                                     const LedgerBlock& verdicts, std::uint32_t sequence,
-                                    TableForm& form);
+                                    TableForm& form, const std::vector<ListedStep>& steps = {});
 
 // Writes folder/calibration/pixels.h5, from each module's constants.
 std::filesystem::path export_pixel_maps(const std::filesystem::path& folder,

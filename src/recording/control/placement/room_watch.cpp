@@ -9,6 +9,7 @@
 #include "base/time_text.h"
 #include "catalog/homes.h"
 #include "catalog/layout.h"
+#include "catalog/run_queue.h"
 #include "catalog/trigger_time.h"
 #include "control/runs/admission.h"
 
@@ -107,7 +108,8 @@ void RoomWatch::on_tick() {
   const std::optional<Outlook> ahead = outlook();
   if (!ahead || !ahead->will_be_cut || ahead->trains_left >= 1 || !view_.knows_the_time()) return;
   const TrainId newest = newest_train(*ahead->run, view_.hall_time());
-  keeper_.propose({StopRun{ahead->run->id, newest, EndCause::storage_full}});
+  keeper_.propose(
+      stops_of(run_queue(keeper_.catalog(), view_.hall_time()), newest, EndCause::storage_full));
 }
 
 void RoomWatch::describe(nlohmann::json& status, bool warns) const {
@@ -132,7 +134,8 @@ void RoomWatch::describe(nlohmann::json& status, bool warns) const {
 
 std::optional<RoomWatch::Outlook> RoomWatch::outlook() const {
   const Catalog& catalog = keeper_.catalog();
-  const Run* run = catalog.triggering_at(view_.hall_time());
+  const std::vector<const Run*> queue = run_queue(catalog, view_.hall_time());
+  const Run* run = queue.empty() ? nullptr : queue.front();
   if (run != nullptr && run->all_decided()) run = nullptr;  // The clocks have stepped back.
   const RunSettings settings = run != nullptr ? run->settings : settings_for(config_, catalog, {});
   const std::optional<RoomForecast> room =
@@ -154,8 +157,9 @@ std::optional<RoomWatch::Outlook> RoomWatch::outlook() const {
     if (has_used_half && is_last_range && lacks_room_for_moves(config_, catalog, view_, *run)) {
       ahead.trains_left = 0;
     }
-    ahead.will_be_cut = !run->last || static_cast<double>(run->trains_before(*run->last + 1) -
-                                                          run->tally.total()) > room->trains;
+    const std::optional<TrainId> last = queue.back()->last;
+    ahead.will_be_cut = !last || static_cast<double>(run->trains_before(*last + 1) -
+                                                     run->tally.total()) > room->trains;
   }
   return ahead;
 }

@@ -10,6 +10,7 @@
 #include "catalog/damage.h"
 #include "catalog/layout.h"
 #include "catalog/margin.h"
+#include "catalog/run_queue.h"
 #include "catalog/trigger_time.h"
 
 namespace trainline {
@@ -120,7 +121,9 @@ void ConstantsWatch::on_tick(bool coordinates) {
   // A node that was paused has not seen what happened meanwhile.
   if (now - std::exchange(looked_, now) > HallView::kGrace) missed_since_.reset();
   const Catalog& catalog = keeper_.catalog();
-  const Run* run = catalog.open_runs().empty() ? nullptr : catalog.triggering_at(view_.hall_time());
+  std::vector<const Run*> queue;
+  if (!catalog.open_runs().empty()) queue = run_queue(catalog, view_.hall_time());
+  const Run* run = queue.empty() ? nullptr : queue.front();
   // Raw frames are whole without constants. And while no train can be saved, none comes to harm.
   if (run == nullptr || run->settings.processing == Processing::raw ||
       !meets_floor(catalog.rule_for(run->settings), view_.working_storage()) ||
@@ -131,8 +134,7 @@ void ConstantsWatch::on_tick(bool coordinates) {
   const bool is_lost = !destroyed_constants(*catalog.find(run->settings.dark_run)).empty() ||
                        now - *missed_since_ > config_.recovery.patience;
   if (!is_lost || !coordinates || !view_.knows_the_time()) return;
-  keeper_.propose(
-      {StopRun{run->id, newest_train(*run, view_.hall_time()), EndCause::constants_lost}});
+  keeper_.propose(stops_of(queue, newest_train(*run, view_.hall_time()), EndCause::constants_lost));
 }
 
 }  // namespace trainline
