@@ -144,6 +144,7 @@ class Catalog {
   static bool execute(const Barrier& command);
   bool execute(const StartRun& command);
   bool execute(const StopRun& command);
+  bool execute(const TakeSeries& command);
   bool execute(const DeleteRun& command);
   bool execute(const EditLabels& command);
   bool execute(const AddSteps& command);

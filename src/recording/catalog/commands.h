@@ -28,7 +28,7 @@ using AnyCommand =
                  RecordReadings, Retune, WithdrawStart, UseConstants, CallEpoch, RestorePart,
                  BeginEpoch, SkipRunNumbers, BeginImport, FinishImport, FollowIds, SetTable, GiveUp,
                  EditLabels, BeginExport, NoteExport, FinishExport, WithdrawExport, FreeRange,
-                 NoteLoss, SetRoster, SetDuty, NoteLeftovers, NoteDelay, AddSteps>;
+                 NoteLoss, SetRoster, SetDuty, NoteLeftovers, NoteDelay, AddSteps, TakeSeries>;
 
 // Copying or moving so large a variant takes a compiler many seconds, in each file that does it.
 struct Command : AnyCommand {

@@ -15,7 +15,7 @@ struct EndCauseText {
 };
 
 inline EndCauseText text_of(EndCause cause) {
-  constexpr std::array<EndCauseText, 7> kTexts{{
+  constexpr std::array<EndCauseText, 8> kTexts{{
       {"none", "", ""},
       {"hall_down", "interrupted", "The run was cut short because the hall went down."},
       {"stopped", "", ""},
@@ -30,6 +30,7 @@ inline EndCauseText text_of(EndCause cause) {
       {"constants_lost", "ended by a loss of constants",
        "The run ended by itself because no working storage node had some of its constants. Bring "
        "their nodes back to read it. Later runs need those, or a new dark run."},
+      {"series_ended", "", ""},
   }};
   return raw(cause) < kTexts.size()
              ? kTexts.at(raw(cause))

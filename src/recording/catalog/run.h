@@ -27,6 +27,7 @@ enum class EndCause : std::uint8_t {
   ids_jumped,      // The detector's train IDs went back, or far ahead.
   ids_stopped,     // None came for a long time.
   constants_lost,  // Storage no longer had the constants that its trains need.
+  series_ended,    // The detector sent all that it would of the series that the run was armed for.
 };
 
 struct Run {

@@ -29,6 +29,14 @@ struct StopRun {
   EndCause cause = EndCause::stopped;
 };
 
+// Gives an armed run its series, unless it has one or has been ended. The geometry is the detector's
+// own, and counts only if the run began with none.
+struct TakeSeries {
+  RunId run{};
+  ImageSeries series;
+  std::optional<Geometry> geometry;
+};
+
 // Refused until every train has its verdict. Constants stay for as long as a run needs them.
 struct DeleteRun {
   RunId run{};
