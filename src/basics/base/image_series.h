@@ -17,6 +17,7 @@ struct ImageSeries {
   std::vector<std::string> channels;  // Of an image, which are its train's frames.
   std::uint32_t saturation = 0;       // The highest count that is valid.
   std::vector<PixelArea> masked;      // In any channel.
+  std::string sensor_material;
 
   bool operator==(const ImageSeries&) const = default;
 };

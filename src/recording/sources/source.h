@@ -15,12 +15,13 @@
 #include "base/time.h"
 #include "base/trigger.h"
 #include "sources/readout_fault.h"
+#include "sources/series_messages.h"
 
 // How a detector module gets its frames into a front-end. The detector sets the pace: its source
 // takes a slot, fills it, and commits it with the train ID that the hardware gave. No call waits.
 namespace trainline {
 
-// Room for one or more whole frames, each uint16 (rows, cols).
+// Room for one or more whole frames, each (rows, cols) of the detector's pixel type.
 struct Slot {
   std::span<std::byte> bytes;
   unsigned number = 0;
@@ -136,6 +137,8 @@ class Source {
   virtual void start(Intake& intake, const Demand& demand) = 0;
   // For a source with no thread of its own. Returns the time until it needs another tick.
   virtual Duration on_tick() { return Duration::max(); }
+  // A detector that sends series has no use for the intake. Its messages wait until they are taken.
+  virtual std::optional<SeriesMessage> take_message() { return std::nullopt; }
   [[nodiscard]] virtual SourceState state() { return {}; }
   [[nodiscard]] virtual SourceFigures figures() { return {}; }
   // The CPU time that went into making frames, which real hardware would not need.

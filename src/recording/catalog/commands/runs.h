@@ -29,8 +29,8 @@ struct StopRun {
   EndCause cause = EndCause::stopped;
 };
 
-// Gives an armed run its series, unless it has one or has been ended. The geometry is the detector's
-// own, and counts only if the run began with none.
+// Gives an armed run its series, unless it has one or has been ended. The geometry is the
+// detector's own, and counts only if the run began with none.
 struct TakeSeries {
   RunId run{};
   ImageSeries series;

@@ -23,9 +23,9 @@ struct StartRequest {
   RunLabels labels;
   PulseRequest pulses;
   std::uint32_t audited_per_million = 0;
-  std::vector<SourceSpec> sources;    // To be recorded. They are from the client's file too.
-  std::vector<std::string> left_out;  // The names of that file's other sources.
-  bool may_queue = false;             // Behind the runs that have triggers to come.
+  std::vector<SourceSpec> sources;     // To be recorded. They are from the client's file too.
+  std::vector<std::string> left_out;   // The names of that file's other sources.
+  bool may_queue = false;              // Behind the runs that have triggers to come.
   std::optional<TrainId> first_train;  // Of an armed run.
 };
 
