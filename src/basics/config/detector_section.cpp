@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <cctype>
 #include <cmath>
+#include <regex>
 
+#include "base/pixel_type.h"
 #include "config/addresses.h"
 #include "config/units.h"
 
@@ -17,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr double kMaxFragmentBytes = 1e9;
 constexpr double kFastestByArrivalsHz = 175;
+constexpr unsigned kDectrisPort = 31001;
 
 Glitch read_glitch(Section& section, unsigned modules) {
   Glitch glitch;
@@ -109,6 +112,43 @@ void read_source_plugin(Section& section, const fs::path& folder, DetectorConfig
   detector.plugin_options_json = section.table("plugin_options").unread_as_json();
 }
 
+void read_pixels(Section& section, DetectorConfig& detector) {
+  using Source = DetectorConfig::Source;
+  Shape& shape = detector.shape;
+  const auto& names = kPixelNames;
+  shape.pixel = static_cast<PixelType>(
+      section.choice("pixel", {names[0], names[1], names[2], names[3], names[4], names[5]}).value_or(0));
+  shape.counts_photons = section.flag("counts_photons").value_or(detector.source == Source::dectris);
+  if (detector.source == Source::dectris) shape.compression = Compression::bslz4;
+  if (shape.takes_constants()) return;
+  const char* key = shape.pixel == PixelType::uint16 ? "counts_photons" : "pixel";
+  if (detector.source == Source::synthetic || detector.source == Source::udp) {
+    section.fail(key, R"(needs source = "replay", "plugin" or "dectris")");
+  }
+  if (shape.gain_stages != GainStages::none) {
+    section.fail("gain_stages", "only uint16 pixels that are not photon counts can have them");
+  }
+  detector.are_stages_unstated = false;
+}
+
+void read_dectris(Section& section, DetectorConfig& detector) {
+  const std::optional<std::string> address = section.text("dectris_address");
+  if (detector.source != DetectorConfig::Source::dectris) return;
+  static const std::regex kAddress("(?:tcp://)?([^:/]+)(?::([0-9]{1,5}))?/?");
+  std::smatch parts;
+  const std::string text = address.value_or("");
+  const bool is_address = text.size() < 300 && std::regex_match(text, parts, kAddress) && is_host_name(parts.str(1));
+  const unsigned long port = is_address && parts[2].matched ? std::stoul(parts.str(2)) : kDectrisPort;
+  if (!is_address || port == 0 || port > UINT16_MAX) {
+    section.fail("dectris_address", "must be the detector's, such as \"tcp://eiger:31001\"");
+  }
+  detector.dectris_address = fmt::format("tcp://{}:{}", parts.str(1), port);
+  if (detector.shape.modules != 1) {
+    section.fail("modules", "must be 1, because a DECTRIS detector sends each image whole");
+  }
+  if (detector.beat.step != 1) section.fail("train_id_step", "must be 1 for a DECTRIS detector");
+}
+
 }  // namespace
 
 void read_detector(Section& section, const fs::path& folder, DetectorConfig& detector) {
@@ -118,7 +158,7 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
     section.fail("name", "must have 1 to 64 letters, digits, underscores and hyphens");
   }
   detector.source = static_cast<DetectorConfig::Source>(
-      section.choice("source", {"synthetic", "replay", "udp", "plugin"}).value_or(0));
+      section.choice("source", {"synthetic", "replay", "udp", "plugin", "dectris"}).value_or(0));
   // UDP packets are a JUNGFRAU's.
   const GainStages usual =
       detector.source == DetectorConfig::Source::udp ? GainStages::jungfrau : GainStages::none;
@@ -126,6 +166,8 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
   shape.gain_stages = static_cast<GainStages>(stages.value_or(raw(usual)));
   detector.are_stages_unstated = !stages && (detector.source == DetectorConfig::Source::replay ||
                                              detector.source == DetectorConfig::Source::plugin);
+  read_pixels(section, detector);
+  if (detector.sends_series()) shape.modules = shape.frames = 1;
   section.read("modules", shape.modules, 1, kMaxModules);
   section.read("frames_per_train", shape.frames, 1, 2700);
   section.read("rows", shape.rows, 1, 65535);
@@ -153,6 +195,7 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
                  "needs a detector that gives its own IDs: source = \"udp\" or \"plugin\"");
   }
   read_udp(section, detector);
+  read_dectris(section, detector);
   read_checks(section, detector);
   read_source_plugin(section, folder, detector);
   for (Section& glitch : section.tables("glitches")) {
@@ -162,9 +205,9 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
 
   if (const auto bytes = static_cast<double>(shape.fragment_bytes()); bytes > kMaxFragmentBytes) {
     section.fail("frames_per_train",
-                 fmt::format("frames_per_train x rows x cols x 2 bytes makes a fragment of {:.3f} "
+                 fmt::format("frames_per_train x rows x cols x {} bytes makes a fragment of {:.3f} "
                              "GB, and the limit is 1 GB",
-                             bytes / kGiga));
+bytes_of(shape.pixel), bytes / kGiga));
   }
   const double trains = to_seconds(detector.buffer) / to_seconds(detector.beat.period);
   if (trains < 0.999 || detector.slots() > DetectorConfig::kMaxSlots) {

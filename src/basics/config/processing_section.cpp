@@ -17,6 +17,21 @@ constexpr unsigned kMaxStages = 4;
 constexpr double kJungfrauAduPerPhoton = 508;  // At 12.4 keV.
 constexpr std::uint16_t kJungfrauCeilingAdu = 16383;
 
+void do_without_correction(Section& section, Config& config) {
+  ProcessingConfig& processing = config.processing;
+  const auto refuse = [&](const char* key) {
+    section.fail(key, config.detector.shape.counts_photons
+                          ? "does not apply to a photon counter, whose frames are stored as they come"
+                          : "needs uint16 pixels; others are stored as they come");
+  };
+  if (!processing.stages.empty()) refuse("stages");
+  if (!processing.gain_file.empty()) refuse("gain_file");
+  if (processing.conversion.ceiling_adu != 0) refuse("ceiling_adu");
+  if (!processing.unstated.gain && processing.conversion.adu_per_photon != 1) refuse("adu_per_photon");
+  processing.conversion = {.adu_per_photon = 1, .common_mode = false};
+  processing.unstated = {};
+}
+
 }  // namespace
 
 void read_processing(Section& section, const fs::path& folder, Config& config) {
@@ -67,6 +82,7 @@ void read_processing(Section& section, const fs::path& folder, Config& config) {
   if (processing.stages.size() > kMaxStages) {
     section.fail("stages", fmt::format("there may be at most {}", kMaxStages));
   }
+  if (!config.detector.shape.takes_constants()) do_without_correction(section, config);
   section.refuse_unread();
 }
 

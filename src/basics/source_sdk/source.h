@@ -3,6 +3,7 @@
 // All that a detector's source needs (docs/guide/detectors.md). It links against nothing.
 
 #include <chrono>
+#include <cstddef>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -10,6 +11,7 @@
 #include <stop_token>
 #include <string>
 #include <string_view>
+#include <type_traits>
 
 namespace trainline::sources {
 
@@ -22,6 +24,7 @@ struct Setup {
   double train_rate_hz = 0;
   std::map<std::string, double> numbers;  // Booleans are 0 and 1.
   std::map<std::string, std::string> texts;
+  std::string pixel;  // `detector.pixel`, such as "int32".
 
   [[nodiscard]] double number(const std::string& key, double fallback) const {
     const auto found = numbers.find(key);
@@ -34,6 +37,14 @@ class Sink {
  public:
   // Room for one frame, row by row. It is the same room until the next `commit`.
   virtual std::span<std::uint16_t> room() = 0;
+  // The same for pixels of any type. Both throw unless the type is that of `detector.pixel`.
+  template <class Pixel>
+  std::span<Pixel> room_for() {
+    static_assert(std::is_arithmetic_v<Pixel>);
+    const char* kind = std::is_floating_point_v<Pixel> ? "float" : std::is_signed_v<Pixel> ? "int" : "uint";
+    const std::span<std::byte> bytes = bytes_for(kind + std::to_string(8 * sizeof(Pixel)));
+    return {reinterpret_cast<Pixel*>(bytes.data()), bytes.size() / sizeof(Pixel)};
+  }
   // The room holds the frame at `position` in the train. Frames may come in any order, and those
   // of up to four trains may be mixed. `cell` is the storage cell, if the detector names one. One
   // above 1022 fails the train. A train is delivered with its last missing frame.
@@ -51,6 +62,7 @@ class Sink {
 
  protected:
   ~Sink() = default;
+  virtual std::span<std::byte> bytes_for(std::string_view pixel) = 0;
 };
 
 // One module's readout. It lives in that module's front-end.

@@ -1,6 +1,5 @@
 #include "input/replay.h"
 
-#include <algorithm>
 #include <cstring>
 
 #include "input/replay_file.h"
@@ -27,7 +26,7 @@ Readout ReplayFrames::read(TrainId train, bool /*shutter_closed*/, unsigned firs
 
 std::span<const std::byte> ReplayFrames::held(TrainId train, unsigned frame) const {
   const std::size_t images = played_.size();
-  const std::size_t block = raw(train) % std::max<std::size_t>(1, images / shape_.frames);
+  const std::size_t block = raw(train) % trains();
   const std::size_t image = played_[(block * shape_.frames + frame) % images];
   return images_.span().subspan(image * shape_.frame_bytes(), shape_.frame_bytes());
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/bytes.h"
@@ -16,6 +17,8 @@ class ReplayFrames final : public FrameMaker {
   Readout read(TrainId train, bool shutter_closed, unsigned first_frame,
                std::span<std::byte> frames) override;
   [[nodiscard]] std::span<const std::byte> held(TrainId train, unsigned frame) const override;
+  // After so many it repeats.
+  [[nodiscard]] std::size_t trains() const { return std::max<std::size_t>(1, played_.size() / shape_.frames); }
 
  private:
   Shape shape_;

@@ -6,8 +6,10 @@
 #include <unistd.h>
 
 #include <boost/algorithm/string/replace.hpp>
+#include <cmath>
 #include <cstring>
 #include <functional>
+#include <limits>
 #include <map>
 #include <numeric>
 #include <optional>
@@ -15,6 +17,7 @@
 #include <stdexcept>
 
 #include "base/check.h"
+#include "base/pixel_type.h"
 #include "input/hdf5_input.h"
 
 namespace trainline {
@@ -152,13 +155,13 @@ class StoredOffsets {
     return found;
   }
 
-  void add_to(std::size_t image, std::span<std::int64_t> values) const {
+  void add_to(std::size_t image, std::span<double> values) const {
     std::vector<std::uint16_t> offsets(values.size());
     about(subject_, [&] {
       read_part(*offsets_, {module_, positions_[image]}, 1, H5T_NATIVE_UINT16, offsets.data());
     });
     for (std::size_t i = 0; i < values.size(); ++i) {
-      values[i] = static_cast<std::uint16_t>(values[i] + offsets[i]);
+      values[i] = static_cast<std::uint16_t>(static_cast<int>(values[i]) + offsets[i]);
     }
   }
 
@@ -181,12 +184,14 @@ class ReplayFiles::Dataset {
     about(subject_, [&] {
       dataset_ = open_dataset(*file, name);
       type_ = type_name(*dataset_);
-      if (type_.find("int") == std::string::npos) {
-        throw std::runtime_error(fmt::format("its type is {}, but pixels must be integers", type_));
+      if (type_.find("int") == std::string::npos &&
+          (!type_.starts_with("float") || shape.pixel != PixelType::float32)) {
+        throw std::runtime_error(fmt::format("its type is {}, but pixels must be integers{}", type_,
+                                             type_.starts_with("float") ? " unless detector.pixel is \"float32\"" : ""));
       }
       count_images();
       check_complete(*dataset_);
-      if (images_ > 0) offsets_ = StoredOffsets::of(*dataset_, shape);
+      if (images_ > 0 && shape.pixel == PixelType::uint16) offsets_ = StoredOffsets::of(*dataset_, shape);
     });
   }
 
@@ -196,8 +201,12 @@ class ReplayFiles::Dataset {
   // With no `out`, it only checks the values.
   void read(std::byte* out) const {
     about(subject_, [&] {
-      if (type_ != "uint16" && type_ != "uint8") return convert(out);
-      if (out != nullptr && images_ > 0) read_part(*dataset_, {}, 0, H5T_NATIVE_UINT16, out);
+      if (type_ != name_of(shape_.pixel)) {
+        return with_pixel_type(shape_.pixel, [&]<class Pixel>(Pixel) { convert<Pixel>(out); });
+      }
+      if (out == nullptr || images_ == 0) return;
+      const Handle native = own(H5Tget_native_type(*own(H5Dget_type(*dataset_)), H5T_DIR_ASCEND));
+      read_part(*dataset_, {}, 0, *native, out);
     });
   }
 
@@ -224,26 +233,37 @@ class ReplayFiles::Dataset {
     check_fits_memory(images_, shape_);
   }
 
+  // What a counter of the dataset's type marks a pixel with that has no count.
+  [[nodiscard]] double highest_of_type() const {
+    if (type_.starts_with("float")) return std::numeric_limits<double>::infinity();
+    const int bits = std::stoi(type_.substr(type_.find("int") + 3));
+    return std::ldexp(1, type_.starts_with('u') ? bits : bits - 1) - 1;
+  }
+
+  template <class Pixel>
   void convert(std::byte* out) const {
+    using Limits = std::numeric_limits<Pixel>;
+    const double no_count = highest_of_type();
     const std::size_t pixels = shape_.frame_words();
     const std::size_t step = std::max<std::size_t>(1, kPixelsAtOnce / pixels);
-    std::vector<std::int64_t> values(std::min(step, images_) * pixels);
+    std::vector<double> values(std::min(step, images_) * pixels);
     for (std::size_t image = 0; image < images_; ++image) {
       if (image % step == 0) {
         read_part(*dataset_, is_one_image_ ? std::vector<hsize_t>{} : std::vector<hsize_t>{image},
-                  std::min(step, images_ - image), H5T_NATIVE_INT64, values.data());
+                  std::min(step, images_ - image), H5T_NATIVE_DOUBLE, values.data());
       }
       const auto frame = std::span(values).subspan(image % step * pixels, pixels);
       if (offsets_) offsets_->add_to(image, frame);
       for (std::size_t i = 0; i < pixels; ++i) {
-        const auto pixel = static_cast<std::uint16_t>(frame[i]);
-        if (pixel != frame[i]) {
+        if (shape_.counts_photons && frame[i] == no_count) frame[i] = Limits::max();
+        if (Limits::is_integer && (frame[i] < Limits::lowest() || frame[i] > Limits::max())) {
           throw std::runtime_error(
-              fmt::format("its {} value {} (image {}, row {}, column {}) does not fit a pixel, "
-                          "which holds 0 to 65535",
-                          type_, frame[i], image, i / shape_.cols, i % shape_.cols));
+              fmt::format("its {} value {:.0f} (image {}, row {}, column {}) does not fit a pixel, "
+                          "which holds {} to {}; see detector.pixel",
+                          type_, frame[i], image, i / shape_.cols, i % shape_.cols, +Limits::lowest(), +Limits::max()));
         }
-        if (out != nullptr) std::memcpy(out + 2 * (image * pixels + i), &pixel, 2);
+        const auto pixel = static_cast<Pixel>(frame[i]);
+        if (out != nullptr) std::memcpy(out + sizeof pixel * (image * pixels + i), &pixel, sizeof pixel);
       }
     }
   }

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/clock_pair.h"
+#include "base/pixel_type.h"
 #include "base/plugin.h"
 #include "base/pulses.h"
 #include "source_sdk/source.h"
@@ -37,6 +38,7 @@ sources::Setup setup_of(const DetectorConfig& detector, unsigned module) {
   const Shape& shape = detector.shape;
   sources::Setup setup{module, shape.frames, shape.rows, shape.cols,
                        1 / to_seconds(detector.beat.period)};
+  setup.pixel = name_of(shape.pixel);
   read_plugin_options(detector.plugin_options_json, setup.numbers, setup.texts);
   return setup;
 }
@@ -85,10 +87,16 @@ class PluginSource final : public Source, private sources::Sink {
     }
   }
 
-  std::span<std::uint16_t> room() override {
+  std::span<std::uint16_t> room() override { return room_for<std::uint16_t>(); }
+
+  std::span<std::byte> bytes_for(std::string_view pixel) override {
+    if (pixel != setup_.pixel) {
+      throw std::invalid_argument(
+          fmt::format("it writes {} pixels, and detector.pixel is \"{}\"", pixel, setup_.pixel));
+    }
     if (!slot_) slot_ = intake_->take_slot();
     if (!slot_) throw std::logic_error("a source that holds no slot gets one");
-    return {reinterpret_cast<std::uint16_t*>(slot_->bytes.data()), frame_bytes_ / 2};
+    return slot_->bytes.first(frame_bytes_);
   }
 
   void commit(std::uint64_t train, unsigned position, std::optional<std::uint64_t> cell) override {

@@ -3,10 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
+#include <limits>
 #include <ranges>
 #include <set>
 
 #include "base/panels.h"
+#include "base/pixel_type.h"
 #include "config/geometry_file.h"
 #include "config/load.h"
 #include "files/hdf5.h"
@@ -101,9 +104,9 @@ void find_range_of_differences(const FetchedRun& run, ValueMeaning& values) {
         most = std::max<std::int32_t>(most, mask[i] == 0 ? offsets[first + i] : 0);
       }
     }
-    values.highest = std::min(values.highest, ceiling_for(conversion.ceiling_adu, most) - 1 - most);
+    values.highest = std::min<std::int64_t>(values.highest, ceiling_for(conversion.ceiling_adu, most) - 1 - most);
     const std::int32_t largest = ceiling_for(conversion.ceiling_adu, UINT16_MAX) - least;
-    if (largest > INT16_MAX) values.lowest = std::max(values.lowest, largest - UINT16_MAX);
+    if (largest > INT16_MAX) values.lowest = std::max<std::int64_t>(values.lowest, largest - UINT16_MAX);
   }
 }
 
@@ -150,6 +153,43 @@ ValueMeaning meaning_of_values(const FetchedRun& run, const Frames& frames,
   }
   if (!is_counted) find_range_of_differences(run, values);
   return values;
+}
+
+ValueMeaning meaning_of_counts(const RunSettings& settings) {
+  const Shape& shape = settings.shape;
+  ValueMeaning values = with_pixel_type(shape.pixel, []<class Pixel>(Pixel) {
+    const auto most = static_cast<std::int64_t>(std::min<double>(std::numeric_limits<Pixel>::max(), UINT32_MAX));
+    return ValueMeaning{.highest = most - 1, .fill = std::is_signed_v<Pixel> ? -1 : most};
+  });
+  if (settings.series && settings.series->saturation != 0) {
+    values.highest = std::min<std::int64_t>(values.highest, settings.series->saturation);
+  }
+  Geometry geometry = settings.geometry.value();
+  if (settings.series) std::ranges::copy(settings.series->masked, std::back_inserter(geometry.bad_areas));
+  for (const bool is_left_out : pixels_left_out(geometry, shape)) {
+    values.mask.push_back(is_left_out ? kNxmxMasked : 0);
+  }
+  for (const std::size_t pixel : double_size_pixels(geometry.sensor, shape)) {
+    for (unsigned module = 0; module < shape.modules; ++module) {
+      values.mask[module * shape.frame_pixels() + pixel] = kNxmxMasked;
+    }
+  }
+  return values;
+}
+
+// Empty if the stored values can be taken as photons.
+std::string_view why_no_photons(const FetchedRun& run) {
+  const RunSettings& settings = run.settings;
+  if (settings.shape.counts_photons) return {};
+  if (!settings.shape.takes_constants()) return "its pixels are not known to be photons; see detector.counts_photons";
+  if (!settings.needs_constants()) return "the run was recorded without constants";
+  if (run.constants.empty()) return "the run's constants are lost";
+  if (settings.gains_misfit) return "the run's gains are of another wavelength";
+  if (settings.processing == Processing::raw ||
+      (settings.processing == Processing::offset && settings.shape.stages() > 1)) {
+    return "they need photon counts. Fetch with --as photons";
+  }
+  return {};
 }
 
 // Nothing if it has not been stated.
@@ -206,13 +246,7 @@ CrystallographyFiles export_for_crystallography(const FetchedRun& fetched, const
     return none_because(
         fmt::format("the defaults may not fit this detector. Set {}, and fetch again", lacking));
   }
-  if (!settings.needs_constants()) return none_because("the run was recorded without constants");
-  if (run.constants.empty()) return none_because("the run's constants are lost");
-  if (settings.gains_misfit) return none_because("the run's gains are of another wavelength");
-  if (settings.processing == Processing::raw ||
-      (settings.processing == Processing::offset && settings.shape.stages() > 1)) {
-    return none_because("they need photon counts. Fetch with --as photons");
-  }
+  if (const std::string_view why = why_no_photons(run); !why.empty()) return none_because(why);
   const Frames frames = frames_in(run);
   if (frames.files.empty()) return {};
 
@@ -223,7 +257,7 @@ CrystallographyFiles export_for_crystallography(const FetchedRun& fetched, const
         "configuration.",
         raw(run.id)));
   }
-  const ValueMeaning values = meaning_of_values(run, frames, written.notes);
+  const ValueMeaning values = settings.shape.counts_photons ? meaning_of_counts(settings) : meaning_of_values(run, frames, written.notes);
   const std::string stem = run_folder_name(run.id);
   const std::vector parts = split_for_masters(frames.files);
   for (std::size_t part = 0; part < parts.size(); ++part) {

@@ -10,6 +10,7 @@
 #include "files/hdf5.h"
 #include "files/layout/exdf.h"
 #include "files/layout/peak_lists.h"
+#include "files/layout/plain_frames.h"
 #include "files/whole_file.h"
 
 namespace trainline {
@@ -109,7 +110,7 @@ void write_frames(hid_t data, const RunSettings& run, std::span<const ModuleFile
   const Shape& shape = run.shape;
   const hsize_t extent[] = {frames.size(), hsize_t{shape.modules} * shape.rows, shape.cols};
   const Handle properties = hdf5::timeless(H5P_DATASET_CREATE);
-  checked(H5Pset_fill_value(properties, H5T_NATIVE_INT32, &values.fill));
+  checked(H5Pset_fill_value(properties, H5T_NATIVE_INT64, &values.fill));
   const Handle here(H5Screate_simple(3, extent, nullptr));
   for (const ModuleFile& file : files) {
     const hsize_t its_extent[] = {file.frames.size(), shape.rows, shape.cols};
@@ -130,7 +131,7 @@ void write_frames(hid_t data, const RunSettings& run, std::span<const ModuleFile
       first = end;
     }
   }
-  const hid_t type = run.processing == Processing::photons ? H5T_STD_U16LE : H5T_STD_I16LE;
+  const hid_t type = hdf5_type_of(run.processing == Processing::offset ? PixelType::int16 : shape.pixel);
   hdf5::create_dataset(data, "data", type, extent, properties).close();
   set_attribute(data, "signal", "data");
   const double photons_per_value = 1 / values.per_photon;
@@ -184,13 +185,17 @@ void write_detector(hid_t instrument, const RunSettings& run, const Geometry& ge
   const Handle detector = group(instrument, "detector", "NXdetector");
   text(detector, "description", run.detector_name);
   text(detector, "depends_on", kDistancePath);
-  text(detector, "sensor_material", "Si");
+  const bool knows_material = run.series && !run.series->sensor_material.empty();
+  text(detector, "sensor_material", knows_material ? run.series->sensor_material : "Si");
   number(detector, "sensor_thickness", geometry.sensor_mm, "mm");
   number(detector, "x_pixel_size", geometry.pixel_mm, "mm");
   number(detector, "y_pixel_size", geometry.pixel_mm, "mm");
   number(detector, "distance", geometry.distance_mm, "mm");
-  field(detector, "underload_value", H5T_STD_I32LE, &values.lowest);
-  field(detector, "saturation_value", H5T_STD_I32LE, &values.highest);
+  // DIALS takes no wider ones.
+  const auto lowest = static_cast<std::int32_t>(values.lowest);
+  const auto highest = static_cast<std::int32_t>(std::min<std::int64_t>(values.highest, INT32_MAX));
+  field(detector, "underload_value", H5T_STD_I32LE, &lowest);
+  field(detector, "saturation_value", H5T_STD_I32LE, &highest);
   write_panels(detector, run.shape, geometry);
   hdf5::write_shaped(detector, "pixel_mask", values.mask,
                      {hsize_t{run.shape.modules} * run.shape.rows, run.shape.cols});

@@ -21,8 +21,8 @@ struct ModuleFile {
 
 // How to take the stored values as measurements.
 struct ValueMeaning {
-  std::int32_t lowest = 0, highest = 0;  // Of those that can be trusted.
-  std::int32_t fill = 0;                 // For a missing module. It is none of those.
+  std::int64_t lowest = 0, highest = 0;  // Of those that can be trusted.
+  std::int64_t fill = 0;                 // For a missing module. It is none of those.
   double per_photon = 1;
   std::vector<std::uint32_t> mask;  // (modules, rows, cols): 0 or kNxmxMasked, for all frames.
 };

@@ -54,7 +54,7 @@ std::optional<Anchor> Beam::newest() const {
 }
 
 std::string Beam::hindrance() const {
-  if (!detector_.gives_train_ids()) return {};
+  if (!detector_.gives_train_ids() || detector_.sends_series()) return {};
   const std::vector<NodeId> frontends = view_.up(Role::frontend);
   std::vector<std::string> complaints;
   for (const NodeId node : frontends) {
@@ -89,7 +89,7 @@ std::string Beam::hindrance() const {
 void Beam::describe(RunSettings& settings) const {
   settings.identified_by = detector_.identified_by();
   const std::optional<Anchor> anchor = newest();
-  if (!anchor) return;
+  if (!anchor || settings.is_armed()) return;
   settings.beat.anchors = {*anchor};
   for (const Module& module : modules_) {
     if (!is_silent(module) && doubt_about(module).empty()) {
@@ -110,8 +110,9 @@ std::optional<TrainId> Beam::reached(const Run& run) const {
 }
 
 std::optional<TrainId> Beam::last_if_stopped(const Run& run, WallTime time) const {
-  if (modules_.empty()) return std::nullopt;
+  if (modules_.empty()) return run.settings.is_armed() ? std::optional(run.newest_decided) : std::nullopt;
   const RunProgress progress = progress_of(lead_, run);
+  if (run.settings.is_armed() && progress.through != TrainId{}) return lead_.sending->newest.train;
   const std::optional<Anchor>& pending = lead_.sending->pending;
   const bool is_with_run = progress.through != TrainId{} && !progress.has_left;
   return is_with_run && pending && pending->time <= time ? pending->train : progress.through;
@@ -134,6 +135,7 @@ TrainId Beam::passed(const Run& run) const {
   }
   if (slowest) return *slowest;
   if (run.last && run.end_cause != EndCause::none) return *run.last;
+  if (run.settings.is_armed()) return furthest;  // The detector keeps its images for a while.
   // With no front-end to ask, the trains may be yet to come until the longest pause is over.
   if (!view_.up(Role::frontend).empty()) return furthest;
   return std::max(furthest, run.settings.beat.train_at(view_.hall_time() - kLongestJump));
@@ -144,7 +146,14 @@ std::vector<Command> Beam::consequences(const Catalog& catalog) const {
   for (const RunId id : catalog.open_runs()) {
     if (const std::optional<StopRun> end = end_of(*catalog.find(id))) commands.emplace_back(*end);
   }
-  if (!modules_.empty() && !is_silent(lead_)) {
+  if (detector_.sends_series()) {
+    if (const auto* offer = modules_.empty() || !lead_.report->series ? nullptr : &*lead_.report->series) {
+      const Run* run = catalog.find(offer->run);
+      if (run != nullptr && !run->settings.series && run->end_cause == EndCause::none) {
+        commands.emplace_back(TakeSeries{offer->run, offer->series, offer->geometry});
+      }
+    }
+  } else if (!modules_.empty() && !is_silent(lead_)) {
     const Beat& beat = detector_.beat;
     const TrainId now = lead_.sending->newest.train;
     const bool has_begun_anew = lead_.sending->landmarks.size() <= kFewLandmarks;
@@ -181,6 +190,10 @@ std::optional<StopRun> Beam::end_of(const Run& run) const {
     const NodeId node = frontend_node(module);
     if (!view_.is_up(node) && view_.silence(node) < HallView::kGrace) --left_over_staying;
   }
+  // An armed run waits for any length of time.
+  if (run.settings.is_armed()) {
+    return left_over_staying > 0 ? cut(left_after, EndCause::series_ended) : std::nullopt;
+  }
   if (left_over_staying > 0) return cut(left_after, EndCause::ids_jumped);
 
   const Beat& beat = run.settings.beat;
@@ -205,7 +218,7 @@ void Beam::add_warnings(const Catalog& catalog, std::vector<std::string>& warnin
   }
   for (const RunId id : catalog.open_runs()) {
     const Run& run = *catalog.find(id);
-    if (!run.settings.has_own_ids() || !has_triggers_left(run, now_)) continue;
+    if (!run.settings.has_own_ids() || run.settings.is_armed() || !has_triggers_left(run, now_)) continue;
     const TrainId newest = std::max(run.newest_decided, reached(run).value_or(TrainId{}));
     if (newest < run.last.value_or(kNoHorizon) && !view_.up(Role::frontend).empty() &&
         (modules_.empty() || is_silent(lead_))) {
@@ -234,7 +247,7 @@ bool Beam::may_send_more(const Module& module) const {
 RunProgress Beam::progress_of(const Module& module, const Run& run) const {
   const auto found = module.report->progress.find(run.id);
   if (found != module.report->progress.end()) return found->second;
-  return {may_send_more(module) ? module.sending->newest.train : TrainId{}};
+  return {may_send_more(module) && !run.settings.is_armed() ? module.sending->newest.train : TrainId{}};
 }
 
 // How much later it gets a train ID than the lead does, as a rule. A brief delay of either's

@@ -95,6 +95,7 @@ std::vector<Orphan> Orphans::find(const Run& run) const {
     if (const auto reached = beam.reached(run); reached && *reached >= run.first) {
       before_start = std::min(before_start, *reached);
     }
+    if (run.settings.is_armed()) before_start = {};  // No clock tells how many images were taken.
     newest = std::min(run.last.value_or(kNoHorizon),
                       std::max({beam.passed(run), long_ago, before_start}));
   }

@@ -62,6 +62,7 @@ std::optional<Objection> lack_of_statements(const Config& config, const Catalog&
                                  "detector: {}",
                                  fmt::join(steps, ", and "))};
   }
+  if (settings.is_armed()) return std::nullopt;  // It begins with the newest tuning.
   // The run begins with this train or a later one, and each tuning keeps what was stated before it.
   const TrainId next = settings.beat.train_at(view.hall_time()) + settings.beat.step;
   if (untuned(catalog.tuning_at(next, tuning_horizon(settings.beat, next)), keep).empty()) {

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+
+#include "processing/module/module_encoder.h"
+#include "processing/plain/plain_values.h"
+
+namespace trainline {
+
+// A ModuleEncoder's work on plain frames (plain_codec.h). Any number of threads may use one at once.
+class PlainEncoder {
+ public:
+  // The recipe must outlive it.
+  explicit PlainEncoder(const ModuleRecipe& recipe);
+
+  // Appends the frame's summary, and its chunk if it `encodes`. A frame that came as a chunk is
+  // neither encoded again nor copied.
+  void add(const ReadFrame& frame, unsigned position, bool encodes, EncodedFrames& out) const;
+
+ private:
+  void judge(const ReadFrame& frame, unsigned position, FrameSummary& summary) const;
+
+  const ModuleRecipe& recipe_;
+  PlainValues values_;
+  std::vector<std::size_t> unsearched_;  // Pixels at the edges of chips.
+};
+
+}  // namespace trainline
