@@ -1,6 +1,8 @@
 // Front-ends that lack constants, a tuning or a core. The checker compares every stored pixel with
 // the run's own form, and every result with the train's tuning.
 
+#include <algorithm>
+
 #include "sim/script.h"
 
 namespace trainline::sim {
@@ -23,6 +25,20 @@ class Encoding : public Script {
     }
     return count;
   }
+  std::vector<std::uint64_t> constants_on_builders(Hall& hall) {
+    std::vector<std::uint64_t> bytes;
+    for (const NodeId node : all(Role::builder)) {
+      bytes.push_back(hall.status(node)["constants_bytes"].get<std::uint64_t>());
+    }
+    return bytes;
+  }
+  // While the tap lasts, no builder gets constants, and nor does one front-end.
+  static void withhold_constants(Hall& hall) {
+    hall.network.tap = [](NodeId /*from*/, NodeId to, const Message& message) {
+      return (to != kOdd && to.role != Role::builder) ||
+             !std::holds_alternative<PieceOffer>(message);
+    };
+  }
   // It holds from the run's 20th train on, and one front-end hears of it only after the run.
   const trainline::Run& record_with_unheard_tuning(Processing processing) {
     Hall& hall = open();
@@ -43,6 +59,43 @@ class Encoding : public Script {
   }
 };
 
+TEST_P(Encoding, BuildersOfAHealthyHallLoadNoConstants) {
+  Hall& hall = open();
+  take_dark();
+  const auto& run = start({.trains = kTrains, .processing = Processing::photons});
+  rest();
+  EXPECT_EQ(with_results(run), kTrains);
+  EXPECT_THAT(constants_on_builders(hall), testing::Each(0U));
+}
+
+TEST_P(Encoding, TrainsWaitForConstantsThatComeLate) {
+  Hall& hall = open();
+  withhold_constants(hall);
+  start({.trains = 5, .dark = true});
+  hall.wait(5s);
+  const auto& run = start({.trains = kTrains, .keep = Keep::hits});
+  until_trigger(run.first + 10);
+  EXPECT_EQ(run.tally.total(), 0U);
+  hall.network.tap = nullptr;
+  rest();
+  EXPECT_EQ(run.tally.complete, kTrains);
+  EXPECT_EQ(with_results(run), kTrains);
+}
+
+TEST_P(Encoding, RawTrainsDoWithoutConstantsThatNeverCome) {
+  Hall& hall = open();
+  withhold_constants(hall);
+  start({.trains = 5, .dark = true});
+  hall.wait(5s);
+  const auto& run = start({.trains = kTrains, .processing = Processing::raw});
+  until([&] { return run.all_decided(); });
+  hall.network.tap = nullptr;
+  rest();
+  EXPECT_EQ(run.tally.complete, kTrains);
+  EXPECT_EQ(with_results(run), 0U);
+  EXPECT_TRUE(reads_back(run));
+}
+
 TEST_P(Encoding, WithoutConstantsAFrontEndLeavesTheCountingToTheBuilders) {
   Hall& hall = open();
   const Fault fault = cut(hall, kOdd, all(Role::storage), Way::both);
@@ -55,8 +108,12 @@ TEST_P(Encoding, WithoutConstantsAFrontEndLeavesTheCountingToTheBuilders) {
   until([&] { return run.all_decided(); });
   EXPECT_EQ(hall.status(kOdd)["unjudged_trains"], kTrains);
   EXPECT_EQ(hall.status(frontend_node(1))["unjudged_trains"], 0);
+  const Digest one = hall.catalog().find(run.settings.dark_run)->constants[0].digest;
+  EXPECT_EQ(std::ranges::max(constants_on_builders(hall)), one.size);
   suffer(fault, 0s);
   rest();
+  hall.wait(65s);
+  EXPECT_THAT(constants_on_builders(hall), testing::Each(0U));
   EXPECT_EQ(run.tally.complete, kTrains);
   EXPECT_EQ(with_results(run), kTrains);
   EXPECT_TRUE(reads_back(run));

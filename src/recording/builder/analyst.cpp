@@ -1,5 +1,8 @@
 #include "builder/analyst.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "catalog/constants_coverage.h"
 #include "catalog/pulse_plan.h"
 #include "protocol/constants/recipes.h"
@@ -9,10 +12,9 @@ namespace {
 
 bool has_offsets_of_other_cells(const Catalog& catalog, const Assembly& assembly,
                                 ModuleSet present) {
-  const std::vector<Piece>& constants = assembly.recipe()->constants;
-  if (constants.empty()) return false;
+  if (!assembly.has_constants()) return false;
   const RunSettings& run = assembly.recipe()->settings;
-  const Run* dark = catalog.find(constants.front().info.key.range.run);
+  const Run* dark = catalog.find(assembly.recipe()->dark_run());
   for (const unsigned module : present.members()) {
     for (const Chunk& chunk : assembly.piece(module).index.chunks) {
       if (!chunk.named_cell) break;
@@ -24,6 +26,35 @@ bool has_offsets_of_other_cells(const Catalog& catalog, const Assembly& assembly
 }
 
 }  // namespace
+
+void Analyst::on_tick() {
+  if (desk_.wants_pixels()) {
+    constants_.demand(constants_.newest_loaded(), ModuleSet::first(config_.detector.shape.modules),
+                      ConstantsLoader::Use::viewing);
+  }
+  for (Waiter& waiter : std::exchange(waiters_, {})) {
+    const std::shared_ptr<Assembly> assembly = waiter.assembly.lock();
+    if (!assembly) continue;
+    if (may_go(*assembly->recipe(), waiter.module, waiter.since)) {
+      waiter.go();
+    } else {
+      waiters_.push_back(std::move(waiter));
+    }
+  }
+}
+
+void Analyst::when_equipped(const std::shared_ptr<Assembly>& assembly, unsigned module,
+                            std::function<void()> go) {
+  if (may_go(*assembly->recipe(), module, host_.now())) return go();
+  waiters_.push_back({assembly, module, host_.now(), std::move(go)});
+}
+
+// Raw frames are whole without constants, so those are not worth a full buffer.
+bool Analyst::may_go(const Recipe& recipe, unsigned module, Instant since) {
+  if (recipe.equip(ModuleSet::only(module), constants_, ConstantsLoader::Use::saving)) return true;
+  return !recipe.settings.needs_constants() && (constants_.has_failed(recipe.dark_run(), module) ||
+                                                host_.now() - since > config_.detector.buffer / 4);
+}
 
 std::unique_ptr<Assembly> Analyst::begin(const Run& run, TrainId train) const {
   const RunSettings& settings = run.settings;
@@ -51,8 +82,17 @@ std::unique_ptr<Assembly> Analyst::begin_sample(TrainId train, unsigned frames,
                              .measured_with = constants_.newest_loaded()};
   const Tuning& tuning = catalog_.tuning_at(train, tuning_horizon(config_.detector.beat, train));
   const Sensor sensor = sensor_of(geometry_, settings.shape, config_.detector.name);
-  return begin(std::make_shared<Recipe>(RunId{}, settings, tuning, constants_for(settings), sensor),
-               train, frames);
+  auto recipe =
+      std::make_shared<Recipe>(RunId{}, settings, tuning, constants_for(settings), sensor);
+  const ModuleSet all = ModuleSet::first(settings.shape.modules);
+  if (!recipe->equip(all, constants_, ConstantsLoader::Use::viewing)) {
+    const auto has_failed = [&](unsigned it) {
+      return constants_.has_failed(settings.measured_with, it);
+    };
+    if (std::ranges::none_of(all.members(), has_failed)) return nullptr;
+    recipe = std::make_shared<Recipe>(RunId{}, settings, tuning, std::vector<Piece>{}, sensor);
+  }
+  return begin(std::move(recipe), train, frames);
 }
 
 std::vector<Piece> Analyst::constants_for(const RunSettings& settings) const {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "builder/live_desk.h"
 #include "builder/stage_runner.h"
@@ -22,13 +24,24 @@ struct Findings {
 class Analyst {
  public:
   // `stages` may be null.
-  Analyst(const Config& config, const Catalog& catalog, const ConstantsLoader& constants,
+  Analyst(Host& host, const Config& config, const Catalog& catalog, ConstantsLoader& constants,
           LiveDesk& desk, StageRunner* stages)
-      : config_(config), catalog_(catalog), constants_(constants), desk_(desk), stages_(stages) {}
+      : host_(host),
+        config_(config),
+        catalog_(catalog),
+        constants_(constants),
+        desk_(desk),
+        stages_(stages) {}
 
-  // The constants that the run needs must be loaded.
+  void on_tick();
+  // Calls `go`, at once or on a later tick, when the module's frames can be redone. It never does
+  // if the assembly is gone by then.
+  void when_equipped(const std::shared_ptr<Assembly>& assembly, unsigned module,
+                     std::function<void()> go);
+
+  // The loader must know the constants that the run needs.
   [[nodiscard]] std::unique_ptr<Assembly> begin(const Run& run, TrainId train) const;
-  // For a train's first frames, between runs.
+  // For a train's first frames, between runs. Null while constants are on their way.
   [[nodiscard]] std::unique_ptr<Assembly> begin_sample(TrainId train, unsigned frames,
                                                        const FramePattern& sending) const;
   // The geometry of those.
@@ -43,16 +56,26 @@ class Analyst {
   }
 
  private:
+  struct Waiter {
+    std::weak_ptr<Assembly> assembly;
+    unsigned module = 0;
+    Instant since;
+    std::function<void()> go;
+  };
+
+  [[nodiscard]] bool may_go(const Recipe& recipe, unsigned module, Instant since);
   [[nodiscard]] std::unique_ptr<Assembly> begin(std::shared_ptr<const Recipe> recipe, TrainId train,
                                                 unsigned frames) const;
   [[nodiscard]] std::vector<Piece> constants_for(const RunSettings& settings) const;
 
+  Host& host_;
   const Config& config_;
   const Catalog& catalog_;
-  const ConstantsLoader& constants_;
+  ConstantsLoader& constants_;
   LiveDesk& desk_;
   StageRunner* stages_;
   std::optional<Geometry> geometry_ = config_.geometry;
+  std::vector<Waiter> waiters_;
   mutable std::shared_ptr<const Recipe> last_recipe_;
   mutable std::uint64_t last_catalog_ = 0;  // Its identity then.
 };

@@ -5,7 +5,6 @@
 #include <limits>
 
 #include "builder/selection.h"
-#include "processing/calibration/constants.h"
 #include "protocol/constants/recipes.h"
 
 namespace trainline {
@@ -30,18 +29,29 @@ Recipe::Recipe(RunId its_run, RunSettings its_settings, Tuning its_tuning,
     ModuleRecipe own = recipe_for(settings, tuning, module, std::nullopt);
     if (!constants.empty()) own.constants_crc = constants[module].info.digest.crc;
     if (spots_on) own.spots_on = spots_on;
-    modules.push_back(std::make_unique<ModuleEncoder>(
-        std::move(own), constants.empty() ? Bytes{} : constants[module].bytes));
+    bases.push_back(own.basis());
+    modules.push_back(constants.empty() ? std::make_unique<ModuleEncoder>(own, Bytes{}) : nullptr);
+    plans.push_back(std::move(own));
   }
 }
 
-ModuleSet Recipe::unstorable() const {
-  ModuleSet found;
-  if (settings.processing != Processing::photons) return found;
-  for (unsigned module = 0; module < constants.size(); ++module) {
-    if (!has_dark_frames(settings.shape, constants[module].bytes)) found.insert(module);
+bool Recipe::equip(ModuleSet wanted, ConstantsLoader& loader, ConstantsLoader::Use use) const {
+  loader.demand(dark_run(), wanted, use);
+  const std::vector<Piece>* loaded = loader.find(dark_run());
+  bool has_all = true;
+  for (const unsigned module : wanted.members()) {
+    if (modules[module]) continue;
+    Piece& own = constants[module];
+    if (loaded != nullptr && (*loaded)[module].info.digest == own.info.digest) {
+      own.bytes = (*loaded)[module].bytes;
+    }
+    if (own.bytes.empty()) {
+      has_all = false;
+    } else {
+      modules[module] = std::make_unique<ModuleEncoder>(plans[module], own.bytes);
+    }
   }
-  return found;
+  return has_all;
 }
 
 Assembly::Assembly(std::shared_ptr<const Recipe> recipe, TrainId train, unsigned frames,
@@ -54,7 +64,7 @@ Assembly::Assembly(std::shared_ptr<const Recipe> recipe, TrainId train, unsigned
       pieces_(recipe_->settings.shape.modules) {}
 
 bool Assembly::is_in_tune(const FragmentSummary& summary) const {
-  return summary.basis == recipe_->modules[summary.module]->basis();
+  return summary.basis == recipe_->bases[summary.module];
 }
 
 bool Assembly::must_redo(const FragmentSummary& summary) const {
@@ -69,6 +79,10 @@ Bytes Assembly::corrected_of(unsigned module) const {
 
 std::function<std::optional<ModulePiece>()> Assembly::redo(ModulePiece piece) const {
   const unsigned module = piece.summary.module;
+  if (!recipe_->modules[module]) {
+    return [plan = recipe_for(recipe_->settings, recipe_->tuning, module, std::nullopt),
+            piece = std::move(piece)] { return ModuleEncoder(plan, {}).redo(piece); };
+  }
   return [recipe = recipe_, module, piece = std::move(piece), place = corrected_of(module)] {
     return recipe->modules[module]->redo(piece, as_adu(place));
   };
@@ -79,10 +93,15 @@ void Assembly::add_read_frames(unsigned module, std::span<const ReadFrame> frame
       recipe_->modules[module]->encode_piece(train_, frames, as_adu(corrected_of(module)));
 }
 
+bool Assembly::can_store(const FragmentSummary& summary) const {
+  return summary.form == recipe_->settings.processing &&
+         (summary.form != Processing::photons || summary.is_calibrated);
+}
+
 bool Assembly::add(ModulePiece piece) {
   const unsigned module = piece.summary.module;
-  const ModuleRecipe& own = recipe_->modules[module]->recipe();
-  if (piece.summary.form != own.form || piece.index.constants_crc != own.applied_crc()) {
+  if (!can_store(piece.summary) ||
+      piece.index.constants_crc != recipe_->plans[module].applied_crc()) {
     return false;
   }
   pieces_[module] = std::move(piece);
@@ -121,7 +140,7 @@ LiveTrain Assembly::measure(ModuleSet present) const {
       measured.insert(module);
   }
   TrainResult result = clipped(present);
-  result.dark_run = recipe_->constants.front().info.key.range.run;
+  result.dark_run = recipe_->dark_run();
   result.missing = ModuleSet::first(settings.shape.modules) - measured;
   add_up(measured, result);
   live.lit = result.by_frame.lit;

@@ -8,26 +8,35 @@
 #include "catalog/keys.h"
 #include "catalog/run_settings.h"
 #include "processing/module/module_encoder.h"
+#include "protocol/constants/constants_loader.h"
 #include "protocol/messages/live_messages.h"
 
 namespace trainline {
 
 // How trains are processed. Those of one run and one tuning share it.
 struct Recipe {
-  // The constants are by module. With none, nothing is corrected or measured.
+  // The constants are by module, and may lack their bytes. With none, nothing is corrected or
+  // measured.
   // `spots_on`, if given, has spots sought whatever the run keeps.
   Recipe(RunId its_run, RunSettings its_settings, Tuning its_tuning,
          std::vector<Piece> its_constants, std::optional<Sensor> spots_on = {});
 
-  // The modules that a train must do without, because their photons cannot be counted.
-  [[nodiscard]] ModuleSet unstorable() const;
-  [[nodiscard]] bool seeks_spots() const { return modules.front()->recipe().spots_on.has_value(); }
+  // True once these modules have their encoders. Until then it has their constants loaded.
+  bool equip(ModuleSet wanted, ConstantsLoader& loader, ConstantsLoader::Use use) const;
+  [[nodiscard]] RunId dark_run() const {
+    return constants.empty() ? RunId{} : constants.front().info.key.range.run;
+  }
+  [[nodiscard]] bool seeks_spots() const { return plans.front().spots_on.has_value(); }
 
   RunId run;
   RunSettings settings;
   Tuning tuning;
-  std::vector<Piece> constants;
-  std::vector<std::unique_ptr<const ModuleEncoder>> modules;
+  // All by module.
+  std::vector<ModuleRecipe> plans;
+  std::vector<std::uint32_t> bases;
+  // `equip` fills each of these once, so other threads may use the modules that it has filled.
+  mutable std::vector<Piece> constants;
+  mutable std::vector<std::unique_ptr<const ModuleEncoder>> modules;
 };
 
 // One train's pieces, and what their summaries add up to.
@@ -41,7 +50,10 @@ class Assembly {
   // measured as this train is, or stages wait for them. Counts cannot be redone.
   [[nodiscard]] bool must_redo(const FragmentSummary& summary) const;
   // Returns work for any thread, which gives the piece to `add`, or nothing if it cannot be had.
+  // Unless the recipe is equipped for the module, its raw frames stay unmeasured.
   [[nodiscard]] std::function<std::optional<ModulePiece>()> redo(ModulePiece piece) const;
+  // It is of the run's form. Photons cannot be counted in a module that the dark run lacks.
+  [[nodiscard]] bool can_store(const FragmentSummary& summary) const;
   // False if the piece is not of the run's form and constants, and so must not be stored.
   [[nodiscard]] bool add(ModulePiece piece);
   // Does a front-end's work too, for frames that have come as they were read out.

@@ -54,9 +54,6 @@ Attempt::Attempt(const Context& context, const Run& run, TrainId train, bool is_
     }
   }
   delivery_->hold_back(is_standby());
-  for (const unsigned module : assembly_->recipe()->unstorable().members()) {
-    do_without(module, Reason::no_constants);
-  }
 }
 
 void Attempt::on_offer(unsigned module, const Offer& offer) {
@@ -141,23 +138,25 @@ void Attempt::on_last_bytes(unsigned module) {
 void Attempt::redo(ModulePiece piece) {
   const unsigned module = piece.summary.module;
   redoing_.insert(module);
-  const auto result = std::make_shared<std::optional<ModulePiece>>();
   const std::weak_ptr<Assembly> wanted = assembly_;
-  context_.delivery.host.offload(
-      Host::Pool::encode,
-      [result, wanted, work = assembly_->redo(std::move(piece))] {
-        if (!wanted.expired()) *result = work();
-      },
-      [result, wanted, module, train = train_,
-       &context = context_](const std::exception_ptr& error) {
-        if (error) std::rethrow_exception(error);  // It has run out of memory.
-        if (wanted.expired()) return;
-        context.update(train, [&](Attempt& attempt) {
-          attempt.redoing_.erase(module);
-          attempt.on_piece(module, std::move(*result));
-          attempt.advance();
+  const auto go = [wanted, module, train = train_, &context = context_, piece = std::move(piece)] {
+    const auto result = std::make_shared<std::optional<ModulePiece>>();
+    context.delivery.host.offload(
+        Host::Pool::encode,
+        [result, wanted, work = wanted.lock()->redo(piece)] {
+          if (!wanted.expired()) *result = work();
+        },
+        [result, wanted, module, train, &context](const std::exception_ptr& error) {
+          if (error) std::rethrow_exception(error);  // It has run out of memory.
+          if (wanted.expired()) return;
+          context.update(train, [&](Attempt& attempt) {
+            attempt.redoing_.erase(module);
+            attempt.on_piece(module, std::move(*result));
+            attempt.advance();
+          });
         });
-      });
+  };
+  context_.analyst.when_equipped(assembly_, module, go);
 }
 
 // A front-end whose catalog gives the run other constants has made a piece that is of no use.
@@ -519,10 +518,7 @@ void Attempt::hand_on_start(unsigned module) {
   Intake& intake = intakes_[module];
   const IncomingFragment& fragment = intake.fragment.value();
   Bytes so_far = fragment.checked_bytes();
-  if (!step_ || !keeps_all_ || so_far.empty() ||
-      fragment.summary()->form != assembly_->recipe()->settings.processing) {
-    return;
-  }
+  if (!step_ || !keeps_all_ || so_far.empty() || !assembly_->can_store(*fragment.summary())) return;
   intake.is_handed_on = true;
   delivery_->grow(module, std::move(so_far), 0, false);
 }

@@ -77,10 +77,11 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
       receiver_(host, config.network, 0),
       reader_(host, receiver_, config.hall.storage),
       constants_(host, mirror_.catalog(), reader_, &cache, config.detector.shape,
-                 ModuleSet::first(config.detector.shape.modules)),
-      desk_(host),
+                 // Stages are given every frame, corrected.
+                 ModuleSet::first(stages == nullptr ? 0 : config.detector.shape.modules)),
+      desk_(host, constants_),
       recent_(host, config.hall.builder_memory_bytes / 4),
-      analyst_(config, mirror_.catalog(), constants_, desk_, stages),
+      analyst_(host, config, mirror_.catalog(), constants_, desk_, stages),
       sampler_(host, config, analyst_),
       log_(host),
       sender_(
@@ -147,7 +148,7 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
     if (!log_.on_message(from, message) && !recent_.on_message(from, message)) {
       desk_.on_message(from, message);
     }
-    if (desk_.wants_alignment()) host_.tick_within(kTick);
+    if (desk_.wants_pixels()) host_.tick_within(kTick);
   }
 }
 
@@ -199,6 +200,7 @@ Duration Builder::on_tick() {
   reader_.on_tick();
   constants_.on_tick();
   desk_.on_tick();
+  analyst_.on_tick();
   recent_.on_tick(desk_.groups(), recent_.is_in_use() && is_behind());
   sampler_.on_tick(mirror_.catalog(), config_.detector.beat.from(mirror_.newest_train()),
                    desk_.wants_alignment());
@@ -282,6 +284,7 @@ void Builder::describe(nlohmann::json& status) {
                  {"viewers", desk_.viewers()},
                  {"stream_bytes", recent_.bytes()},
                  {"streamed_pieces", recent_.sent_pieces()},
+                 {"constants_bytes", constants_.bytes()},
                  {"dark_run", raw(constants_.newest_loaded())}});
 }
 

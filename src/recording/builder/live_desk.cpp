@@ -99,6 +99,7 @@ void LiveDesk::on_tick() {
   const Instant now = host_.now();
   std::erase_if(viewers_, [&](const auto& entry) { return now - entry.second.renewed > kLease; });
   if (now - newest_at_ > kKeepNewestFor) newest_.reset();
+  answer_next();
 }
 
 void LiveDesk::publish(std::shared_ptr<const BuiltTrain> train) {
@@ -117,6 +118,12 @@ bool LiveDesk::wants_alignment() const {
                              [](const Viewer& viewer) { return viewer.watch.align; });
 }
 
+bool LiveDesk::wants_pixels() const {
+  return std::ranges::any_of(viewers_ | std::views::values, [](const Viewer& viewer) {
+    return viewer.watch.frames || viewer.watch.align;
+  });
+}
+
 std::map<NodeId, std::uint32_t> LiveDesk::groups() const {
   std::map<NodeId, std::uint32_t> groups;
   for (const auto& [id, viewer] : viewers_) {
@@ -133,6 +140,10 @@ void LiveDesk::answer_next() {
       host_.send(questions_.front().from, FramesReply{request.token});
       questions_.pop_front();
       continue;
+    }
+    if (newest_->has_constants &&
+        !newest_->recipe->equip(newest_->live.modules, constants_, ConstantsLoader::Use::viewing)) {
+      return;
     }
     rendering_ = true;
     const auto frames = std::make_shared<Bytes>();

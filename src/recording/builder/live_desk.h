@@ -21,7 +21,7 @@ struct BuiltTrain {
 // Serves viewers. It holds at most one train for them, briefly, and decodes frames off the loop.
 class LiveDesk {
  public:
-  explicit LiveDesk(Host& host) : host_(host) {}
+  LiveDesk(Host& host, ConstantsLoader& constants) : host_(host), constants_(constants) {}
 
   void on_message(NodeId from, const Message& message);
   void on_unlinked(NodeId viewer);
@@ -29,6 +29,8 @@ class LiveDesk {
   void publish(std::shared_ptr<const BuiltTrain> train);
 
   [[nodiscard]] bool wants_alignment() const;
+  // Some viewer does, so the constants of all modules are needed.
+  [[nodiscard]] bool wants_pixels() const;
   // Of the viewers that are workers of streams.
   [[nodiscard]] std::map<NodeId, std::uint32_t> groups() const;
   [[nodiscard]] std::size_t viewers() const { return viewers_.size(); }
@@ -46,6 +48,7 @@ class LiveDesk {
   void answer_next();
 
   Host& host_;
+  ConstantsLoader& constants_;
   std::map<NodeId, Viewer> viewers_;
   std::shared_ptr<const BuiltTrain> newest_;
   Instant newest_at_{};

@@ -54,9 +54,10 @@ void Sampler::begin(TrainId train, WallTime triggered) {
       pattern_.frames == 0 ? shape.frames : std::min(pattern_.frames, shape.frames);
   const auto frames = static_cast<std::uint32_t>(
       std::clamp<std::size_t>(kBytesPerModule / shape.frame_bytes(), 1, sent));
+  assembly_ = analyst_.begin_sample(train, frames, pattern_);
+  if (!assembly_) return;
   last_ = train;
   begun_ = host_.now();
-  assembly_ = analyst_.begin_sample(train, frames, pattern_);
   assembly_->set_time(triggered);
   awaited_ = whole_ = {};
   for (unsigned module = 0; module < shape.modules; ++module) {

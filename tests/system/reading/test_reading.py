@@ -169,6 +169,25 @@ def test_a_choice_is_fetched_checked_without_the_hall_and_mended(rig, tmp_path):
     assert (far / "calibration/offset.h5").samefile(whole / "calibration/offset.h5")
 
 
+def test_a_choice_of_modules_takes_only_their_constants(rig, tmp_path):
+    hall = science.start(rig, dark=True)
+    run = science.record(hall, 2)
+    part, whole = tmp_path / "part", tmp_path / "whole"
+    hall.cli("fetch", run["run"], part, "--modules", "1,3").ok()
+    science.fetch(hall, run, whole)
+    few, every = (folder / "calibration/offset.h5" for folder in (part, whole))
+    assert few.stat().st_size < 0.6 * every.stat().st_size
+    with h5py.File(few) as some, h5py.File(every) as file:
+        assert np.array_equal(some["offset"][[1, 3]], file["offset"][[1, 3]])
+        assert file["offset"][0].any() and not some["offset"][[0, 2]].any()
+    with h5py.File(part / "calibration/pixels.h5") as file:
+        assert file["mask"][[0, 2]].all() and not file["mask"][1].all()
+    chosen, everything = trainline.open_run(part), trainline.open_run(whole)
+    for train in chosen.trains:
+        assert np.array_equal(chosen.frames(train), everything.frames(train, [1, 3]))
+    hall.cli("verify", part).ok()
+
+
 def test_the_reader_says_what_a_folder_lacks_and_goes_wherever_it_is_taken(
     rig, tmp_path, monkeypatch
 ):

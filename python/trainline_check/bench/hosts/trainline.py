@@ -194,12 +194,17 @@ def _check_own_files(step: Step, mine: OwnHall, run: Json, sample_run: int) -> d
         mine.spec.shape, run["started"], ledgers=[[Row(**r) for r in run["ledger"]]]
     )
     with tempfile.TemporaryDirectory(prefix="trainline-offsets-") as fetched:
-        if nodes:
-            mine.cli("fetch", sample_run, fetched).ok()
+        folders = [mine.folder / "data" / node / f"runs/r{history.run:04}" for node in nodes]
+
+        def own_paths() -> list[Path]:
+            return [path for folder in folders for path in folder.glob("*.h5")]
+
+        modules = {file.module for path in own_paths() for file in read_index(path)}
+        if modules:
+            mine.cli("fetch", sample_run, fetched, "--modules", ",".join(map(str, modules))).ok()
         step.party.meet("fetched")
         mine.kill_everything()  # So that no file moves while it is read.
-        folders = [mine.folder / "data" / node / f"runs/r{history.run:04}" for node in nodes]
-        paths = [path for folder in folders for path in folder.glob("*.h5")]
+        paths = own_paths()
         files = [file for path in paths for file in read_index(path)]
         offsets = Path(fetched, "calibration", "offset.h5")
         every = step.options.check_every

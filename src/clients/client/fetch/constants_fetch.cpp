@@ -1,17 +1,32 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <map>
+
 #include "client/fetch/batch_fetch.h"
 #include "client/runs/run_facts.h"
 #include "client/stubborn_read.h"
 #include "files/folders/constants_links.h"
 #include "files/folders/export_file.h"
 #include "files/layout/run_tables.h"
+#include "processing/calibration/constants.h"
 
 namespace trainline {
 namespace {
 
 namespace fs = std::filesystem;
 using Paths = std::vector<fs::path>;
+
+// The modules that were not chosen get maps in which every pixel is masked.
+std::vector<Bytes> with_blanks(const Shape& shape, std::vector<Bytes> constants) {
+  if (std::ranges::none_of(constants, &Bytes::empty)) return constants;
+  const std::vector<std::uint16_t> offsets(shape.fragment_bytes() / sizeof(std::uint16_t));
+  const std::vector<float> zeros(shape.frame_pixels());
+  const std::vector<std::uint32_t> mask(shape.frame_pixels(), kNoDark);
+  std::ranges::replace_if(constants, &Bytes::empty,
+                          join_constants(shape, offsets, {zeros, zeros, mask}, {}));
+  return constants;
+}
 
 class ConstantsFetch final : public BatchFetch {
  public:
@@ -51,9 +66,8 @@ class ConstantsFetch final : public BatchFetch {
 
   bool read(const RunSettings& settings) {
     Session& session = context().session;
-    for (auto module = static_cast<unsigned>(reads_.size()); module < settings.shape.modules;
-         ++module) {
-      reads_.emplace_back(session, [&session, id = settings.dark_run, module](auto done) {
+    for (const unsigned module : context().manifest.selection.modules.members()) {
+      reads_.try_emplace(module, session, [&session, id = settings.dark_run, module](auto done) {
         // The catalog keeps a dark run's constants for as long as a run needs them.
         const Run& dark = *session.catalog().find(id);
         const StorageSet nodes = dark.placement(RangeKey::kConstants)->nodes;
@@ -62,18 +76,18 @@ class ConstantsFetch final : public BatchFetch {
       });
     }
     bool ended = true;
-    for (StubbornRead<Piece>& read : reads_) ended = read.advance() && ended;
+    for (auto& [module, read] : reads_) ended = read.advance() && ended;
     return ended;
   }
 
   // False if there is nothing to write.
   bool start_writing(const RunSettings& settings) {
-    std::vector<Bytes> constants;
+    std::vector<Bytes> constants(settings.shape.modules);
     ModuleSet lost;
-    for (StubbornRead<Piece>& read : reads_) {
+    for (auto& [module, read] : reads_) {
       const std::optional<Piece> piece = read.take();
-      if (!piece) lost.insert(constants.size());
-      constants.push_back(piece ? piece->bytes : Bytes{});
+      if (!piece) lost.insert(module);
+      constants[module] = piece ? piece->bytes : Bytes{};
     }
     if (!lost.empty()) {
       own_report().losses.push_back(fmt::format(
@@ -87,13 +101,13 @@ class ConstantsFetch final : public BatchFetch {
     written_.start(context().session.host(), [folder = folder(), settings, constants] {
       return Paths{export_offsets(folder, settings.shape, settings.dark_run,
                                   [&](unsigned module) { return constants[module]; }),
-                   export_pixel_maps(folder, settings, constants)};
+                   export_pixel_maps(folder, settings, with_blanks(settings.shape, constants))};
     });
     return true;
   }
 
   DiskWork<std::vector<FileSum>> linked_;
-  std::vector<StubbornRead<Piece>> reads_;  // By module.
+  std::map<unsigned, StubbornRead<Piece>> reads_;  // By module.
   DiskWork<Paths> written_;
 };
 

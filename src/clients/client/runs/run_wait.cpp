@@ -15,8 +15,8 @@ using Kind = ClientError::Kind;
 
 constexpr Duration kLongestOutage = 60s;
 constexpr Duration kSuspectOutage = 1s;
-constexpr Duration kAskBuildersEvery = 50ms;
-constexpr Duration kWaitForLastBuilders = 10s;
+constexpr Duration kAskOfConstantsEvery = 50ms;
+constexpr Duration kWaitForLastToLoad = 10s;
 // A run this near its last trigger counts as draining: a stop takes effect a moment ahead.
 constexpr Duration kAboutToEnd = 1s;
 constexpr Duration kBeforeReadingUnsealed = 2s;
@@ -115,18 +115,18 @@ Session::Step constants_in_use_step(Session& session, RunId id) {
     const Run& run = session.run(id);
     if (!run.settings.dark || !run.has_constants()) return true;
     const std::optional<Reply> reply = session.take_reply(request);
-    retrier.pursue(reply.has_value(), kAskBuildersEvery);
+    retrier.pursue(reply.has_value(), kAskOfConstantsEvery);
     if (reply) {
       if (reply->result == Kind::done) return true;
       if (reply->result == Kind::unknown) {
         if (!enough_since) enough_since = session.host().now();
-        if (session.host().now() - *enough_since > kWaitForLastBuilders) return true;
+        if (session.host().now() - *enough_since > kWaitForLastToLoad) return true;
       }
       if (reply->result == Kind::failed || reply->result == Kind::bad_request) {
         throw ClientError(reply->result, reply->cause);
       }
     }
-    if (!ride_out_outage(session, id)) session.waiting_for("the builders to load the constants");
+    if (!ride_out_outage(session, id)) session.waiting_for("the front-ends to load the constants");
     return false;
   };
 }

@@ -19,7 +19,7 @@ Session::Step finish_step(Session& session, RunId run, Unsealed unsealed = Unsea
 // The same, but refuses a run that still has triggers to come.
 Session::Step drain_step(Session& session, RunId run);
 
-// Ends when the builders use the constants of a finished dark run, and at once for other runs.
+// Ends when the nodes use the constants of a finished dark run, and at once for other runs.
 Session::Step constants_in_use_step(Session& session, RunId run);
 
 }  // namespace trainline

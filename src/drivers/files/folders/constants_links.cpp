@@ -38,6 +38,7 @@ std::vector<FileSum> constants_in(const fs::path& from, const fs::path& folder,
   if (!here || !there || here->device != there->device) return {};
   const std::optional<Manifest> found = read_manifest(from);
   if (!found || found->hall != wanted.hall || found->dark_uid != wanted.dark_uid) return {};
+  if (!(wanted.selection.modules - found->selection.modules).empty()) return {};
   const auto batch = found->batches.find({Manifest::Batch::Kind::constants, 0});
   if (batch == found->batches.end() || !batch->second.files) return {};
   return *batch->second.files;

@@ -1,6 +1,7 @@
 #include "files/folders/export_file.h"
 
 #include <algorithm>
+#include <map>
 
 #include "files/hdf5.h"
 #include "files/layout/exdf.h"
@@ -24,9 +25,9 @@ void write_padded(PartFile& file, std::uint64_t offset, std::span<const std::byt
   file.disk().write(offset, {&pages, 1});
 }
 
-// One chunk for each frame position of each module.
-Hdf5Overlay describe_offsets(const Shape& shape, RunId dark_run, std::uint64_t module_stride,
-                             std::uint64_t end) {
+// One chunk for each frame position of each module that has a place in the file.
+Hdf5Overlay describe_offsets(const Shape& shape, RunId dark_run,
+                             const std::map<unsigned, std::uint64_t>& places, std::uint64_t end) {
   const auto lock = hdf5::lock();
   OverlayFile file(end);
   hdf5::set_attribute(file.root(), "dark_run", raw(dark_run));
@@ -36,12 +37,10 @@ Hdf5Overlay describe_offsets(const Shape& shape, RunId dark_run, std::uint64_t m
   const std::vector<hsize_t> extent = extent_of_frames(shape, {shape.modules, shape.frames});
   hdf5::Handle offsets =
       hdf5::create_dataset(file.root(), "offset", H5T_STD_U16LE, extent, properties);
-  for (hsize_t module = 0; module < shape.modules; ++module) {
+  for (const auto& [module, place] : places) {
     for (hsize_t frame = 0; frame < shape.frames; ++frame) {
       const hsize_t corner[] = {module, frame, 0, 0, 0};
-      file.adopt_chunk(offsets, corner,
-                       kLogStart + module * module_stride + frame * shape.frame_bytes(),
-                       shape.frame_bytes());
+      file.adopt_chunk(offsets, corner, place + frame * shape.frame_bytes(), shape.frame_bytes());
     }
   }
   offsets.close();
@@ -102,14 +101,17 @@ fs::path ExportFile::finish(const FrameMarks* marks) {
 fs::path export_offsets(const fs::path& folder, const Shape& shape, RunId dark_run,
                         const std::function<Bytes(unsigned module)>& constants_of) {
   PartFile file(folder / "calibration" / "offset.h5");
-  const std::uint64_t stride = page_ceil(shape.fragment_bytes());
+  std::map<unsigned, std::uint64_t> places;
+  std::uint64_t end = kLogStart;
   for (unsigned module = 0; module < shape.modules; ++module) {
     const Bytes constants = constants_of(module);
-    write_padded(file, kLogStart + module * stride, std::as_bytes(offsets_in(shape, constants)));
+    if (constants.empty()) continue;
+    write_padded(file, end, std::as_bytes(offsets_in(shape, constants)));
+    places[module] = end;
+    end += page_ceil(shape.fragment_bytes());
   }
 
-  const std::uint64_t end = kLogStart + shape.modules * stride;
-  const Hdf5Overlay overlay = describe_offsets(shape, dark_run, stride, end);
+  const Hdf5Overlay overlay = describe_offsets(shape, dark_run, places, end);
   write_padded(file, end, overlay.metadata);
   write_padded(file, 0, overlay.superblock);
   return file.finish();

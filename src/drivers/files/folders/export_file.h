@@ -32,7 +32,7 @@ class ExportFile {
 };
 
 // Writes folder/calibration/offset.h5 and returns its path. Asks `constants_of` for one module's
-// constants (processing/calibration/constants.h) at a time.
+// constants (processing/calibration/constants.h) at a time. Those that are empty read as zeros.
 std::filesystem::path export_offsets(const std::filesystem::path& folder, const Shape& shape,
                                      RunId dark_run,
                                      const std::function<Bytes(unsigned module)>& constants_of);

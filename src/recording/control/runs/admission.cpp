@@ -212,22 +212,30 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
     return objection;
   if (auto objection = loss_of_constants(catalog, view, settings)) return objection;
   if (auto objection = lack_of_copies(catalog, settings)) return objection;
-  const std::size_t builders = view.up(Role::builder).size();
   if (view.up(Role::frontend).empty()) return Objection{passing, "no front-end is up"};
-  if (builders == 0) return Objection{passing, "no builder is up"};
+  if (view.up(Role::builder).empty()) return Objection{passing, "no builder is up"};
   if (overload) return overload;
-  if (const unsigned loading = builders_without(view, settings.dark_run); loading > 0) {
-    return Objection{loading * 2 > builders ? passing : advisory,
-                     fmt::format("{} builders have not loaded the constants of dark run {}",
-                                 loading, raw(settings.dark_run))};
-  }
-  return std::nullopt;
+  return wait_for_loading(view, settings.dark_run);
 }
 
-unsigned builders_without(const HallView& view, RunId dark_run) {
-  return std::ranges::count_if(view.up(Role::builder), [&](NodeId node) {
-    return dark_run != RunId{} && view.peer(node).report.builder.constants != dark_run;
-  });
+std::optional<Objection> wait_for_loading(const HallView& view, RunId dark_run) {
+  if (dark_run == RunId{}) return std::nullopt;
+  std::optional<Objection> found;
+  for (const Role role : {Role::builder, Role::frontend}) {
+    const bool builds = role == Role::builder;
+    const auto up = view.up(role);
+    const std::size_t loading = std::ranges::count_if(up, [&](NodeId node) {
+      const Report& report = view.peer(node).report;
+      return (builds ? report.builder.constants : report.frontend.constants) != dark_run;
+    });
+    if (loading == 0) continue;
+    const bool are_most = loading * 2 > up.size();
+    found = {are_most ? Objection::Kind::passing : Objection::Kind::advisory,
+             fmt::format("{} {} have not loaded the constants of dark run {}", loading,
+                         builds ? "builders" : "front-ends", raw(dark_run))};
+    if (are_most) break;
+  }
+  return found;
 }
 
 }  // namespace trainline

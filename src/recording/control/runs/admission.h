@@ -33,7 +33,8 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
                                    const HallView& view, const RunSettings& settings,
                                    const StartRequest& request);
 
-// The builders that are up and do not yet have this dark run's constants as the ones in use.
-unsigned builders_without(const HallView& view, RunId dark_run);
+// Some front-ends or builders that are up do not yet have this dark run as the one in use, with the
+// constants that they need. It is advisory if most of each kind do.
+std::optional<Objection> wait_for_loading(const HallView& view, RunId dark_run);
 
 }  // namespace trainline

@@ -69,10 +69,12 @@ bool RunDesk::on_message(NodeId from, const Message& message) {
     // A dark run that is not in use is loaded by nobody.
     const Run* in_use = dark_in_use(keeper_.catalog(), config_.detector.shape);
     const Run* asked = keeper_.catalog().find(ask->dark_run);
-    const unsigned loading = in_use == asked ? builders_without(view_, ask->dark_run) : 0;
+    const std::optional<Objection> loading =
+        in_use == asked ? wait_for_loading(view_, ask->dark_run) : std::nullopt;
     // "Unknown" says that enough have them for a run, and that the rest may never get them.
-    Result result = loading == 0 ? Result::done : Result::unknown;
-    if (asked == nullptr || !asked->finished() || loading > view_.up(Role::builder).size() / 2) {
+    Result result = loading ? Result::unknown : Result::done;
+    if (asked == nullptr || !asked->finished() ||
+        (loading && loading->kind != Objection::Kind::advisory)) {
       result = Result::refused;
     }
     host_.send(from, Reply{ask->request, result, ask->dark_run, {}});

@@ -1,7 +1,6 @@
 #include "protocol/constants/constants_loader.h"
 
 #include <algorithm>
-#include <ranges>
 #include <set>
 
 #include "catalog/dark_runs.h"
@@ -11,6 +10,7 @@ namespace {
 
 constexpr Duration kRetryAfter = 30ms;
 constexpr unsigned kAtOnce = 8;  // They come from different storage nodes.
+constexpr Duration kKeepDemanded = 1min;
 
 }  // namespace
 
@@ -27,35 +27,84 @@ void ConstantsLoader::on_tick(RunId also) {
     if (measuring != nullptr && why_unusable(*measuring).empty()) wanted.insert(measuring->id);
   }
   std::erase_if(sets_, [&](const auto& entry) { return !wanted.contains(entry.first); });
-  for (const RunId dark : wanted) sets_[dark].modules.resize(shape_.modules);
+  for (const RunId id : wanted) {
+    const Run* dark = catalog_.find(id);
+    Set& set = sets_[id];
+    if (set.modules.empty() && dark != nullptr && dark->has_constants()) {
+      for (unsigned module = 0; module < shape_.modules; ++module) {
+        set.modules.push_back({{constants_key(id, module), dark->constants.at(module).digest}, {}});
+      }
+    }
+    if (catalog_.open_runs().empty() && host_.now() - set.demanded_at > kKeepDemanded) {
+      drop_demanded(set);
+    }
+  }
   load_next();
 }
 
+void ConstantsLoader::drop_demanded(Set& set) const {
+  for (const unsigned module : (set.loaded - modules_).members()) set.modules[module].bytes = {};
+  set.loaded = set.loaded & modules_;
+  set.failed = set.for_saving = set.for_viewing = {};
+}
+
+void ConstantsLoader::demand(RunId dark_run, ModuleSet modules, Use use) {
+  const auto found = sets_.find(dark_run);
+  if (found == sets_.end()) return;
+  Set& set = found->second;
+  ModuleSet& demanded = use == Use::saving ? set.for_saving : set.for_viewing;
+  set.demanded_at = host_.now();
+  if ((modules - demanded).empty()) return;
+  demanded = demanded | modules;
+  load_next();
+}
+
+bool ConstantsLoader::has_failed(RunId dark_run, unsigned module) const {
+  const auto found = sets_.find(dark_run);
+  return found == sets_.end() || found->second.failed.contains(module);
+}
+
 bool ConstantsLoader::is_done() const {
-  return loading_ == 0 && std::ranges::all_of(sets_ | std::views::keys,
-                                              [this](RunId dark) { return find(dark) != nullptr; });
+  return loading_ == 0 && std::ranges::all_of(sets_, [this](const auto& entry) {
+           const Set& set = entry.second;
+           return ((modules_ | set.for_saving | set.for_viewing) - set.loaded).empty();
+         });
+}
+
+std::size_t ConstantsLoader::bytes() const {
+  std::size_t sum = 0;
+  for (const auto& [id, set] : sets_) {
+    for (const Piece& piece : set.modules) sum += piece.bytes.size();
+  }
+  return sum;
 }
 
 const std::vector<Piece>* ConstantsLoader::find(RunId dark_run) const {
   const auto found = sets_.find(dark_run);
-  return found != sets_.end() && found->second.loaded == modules_ ? &found->second.modules
-                                                                  : nullptr;
+  if (found == sets_.end()) return nullptr;
+  const Set& set = found->second;
+  return !set.modules.empty() && (modules_ - set.loaded).empty() ? &set.modules : nullptr;
 }
 
 void ConstantsLoader::load_next() {
   if (host_.now() < resume_at_) return;
-  for (auto& [id, set] : sets_) {
-    const Run* dark = catalog_.find(id);
-    if (set.loaded == modules_ || dark == nullptr || !dark->has_constants()) continue;
-    const StorageSet nodes = dark->placement(RangeKey::kConstants)->nodes;
-    for (unsigned tried = 0; tried < shape_.modules && loading_ < kAtOnce; ++tried) {
-      const unsigned module = turn_++ % shape_.modules;
-      if (!(modules_ - set.loaded - set.loading).contains(module)) continue;
-      set.loading.insert(module);
-      ++loading_;
-      load({constants_key(id, module), dark->constants[module].digest},
-           constants_holders(dark->settings, nodes, module));
-    }
+  for (auto& [id, set] : sets_) load_some(id, set, modules_ | set.for_saving, kAtOnce);
+  for (auto& [id, set] : sets_) load_some(id, set, set.for_viewing, 1);
+}
+
+void ConstantsLoader::load_some(RunId id, Set& set, ModuleSet wanted, unsigned at_once) {
+  const Run* dark = catalog_.find(id);
+  if ((wanted - set.loaded).empty() || set.modules.empty() || dark == nullptr ||
+      !dark->has_constants()) {
+    return;
+  }
+  const StorageSet nodes = dark->placement(RangeKey::kConstants)->nodes;
+  for (unsigned tried = 0; tried < shape_.modules && loading_ < at_once; ++tried) {
+    const unsigned module = turn_++ % shape_.modules;
+    if (!(wanted - set.loaded - set.loading).contains(module)) continue;
+    set.loading.insert(module);
+    ++loading_;
+    load(set.modules[module].info, constants_holders(dark->settings, nodes, module));
   }
 }
 
@@ -84,7 +133,11 @@ void ConstantsLoader::load(const PieceInfo& wanted, StorageSet holders) {
 
 void ConstantsLoader::fetch(const PieceInfo& wanted, StorageSet holders) {
   reader_.copy(wanted.key, wanted.digest, holders, [=, this](std::optional<Piece> fetched) {
-    if (!fetched) return finish(wanted, std::nullopt);
+    if (!fetched) {
+      const auto set = sets_.find(wanted.key.range.run);
+      if (set != sets_.end()) set->second.failed.insert(wanted.key.part.index);
+      return finish(wanted, std::nullopt);
+    }
     if (cache_ == nullptr) return finish(wanted, fetched->bytes);
     // If the cache cannot take them, as on a full disk, this builder keeps its own copy.
     const auto piece = std::make_shared<Piece>(std::move(*fetched));
@@ -102,14 +155,14 @@ void ConstantsLoader::finish(const PieceInfo& wanted, const std::optional<Bytes>
   --loading_;
   const unsigned module = wanted.key.part.index;
   const auto set = sets_.find(wanted.key.range.run);
-  const Run* dark = catalog_.find(wanted.key.range.run);
   if (set != sets_.end()) set->second.loading.erase(module);
-  if (!bytes || set == sets_.end() || dark == nullptr || module >= dark->constants.size() ||
-      dark->constants[module].digest != wanted.digest) {
+  if (!bytes || set == sets_.end() || set->second.modules.empty() ||
+      set->second.modules[module].info.digest != wanted.digest) {
     resume_at_ = host_.now() + kRetryAfter;
     return;
   }
-  set->second.modules[module] = {wanted, *bytes};
+  set->second.modules[module].bytes = *bytes;
+  set->second.failed.erase(module);
   set->second.loaded.insert(module);
   load_next();
 }

@@ -10,10 +10,15 @@
 
 namespace trainline {
 
-// Keeps loaded the constants of the dark run in use, and of every run that is still open.
+// Loads the constants of the dark run in use, and of every run that is still open.
 class ConstantsLoader {
  public:
-  // It loads only those of `modules`. `cache` may be null.
+  enum class Use : std::uint8_t {
+    viewing,  // They come one at a time, and leave the link to the trains.
+    saving,
+  };
+
+  // It always has those of `modules`, and others on demand. `cache` may be null.
   ConstantsLoader(Host& host, const Catalog& catalog, RangeReader& reader, ConstantsCache* cache,
                   const Shape& shape, ModuleSet modules)
       : host_(host),
@@ -26,11 +31,16 @@ class ConstantsLoader {
   // `also` is one more dark run that is wanted.
   void on_tick(RunId also = {});
   [[nodiscard]] bool is_done() const;
+  [[nodiscard]] std::size_t bytes() const;
   // The catalog's run numbers may mean other runs now.
   void forget_all() { sets_.clear(); }
 
-  // By module. Null until all are loaded.
+  // By module. Null until it has those that it always has. The others may lack their bytes.
   [[nodiscard]] const std::vector<Piece>* find(RunId dark_run) const;
+  // Sets out to load these too. They stay while any run is open, or for a minute.
+  void demand(RunId dark_run, ModuleSet modules, Use use);
+  // Storage did not give the module's constants when it was last asked.
+  [[nodiscard]] bool has_failed(RunId dark_run, unsigned module) const;
   // The dark run in use, once its constants are loaded.
   [[nodiscard]] RunId newest_loaded() const { return find(in_use_) == nullptr ? RunId{} : in_use_; }
   void on_command(const Command& command) { choice_.on_command(command); }
@@ -40,12 +50,18 @@ class ConstantsLoader {
     std::vector<Piece> modules;
     ModuleSet loaded;
     ModuleSet loading;
+    ModuleSet failed;
+    ModuleSet for_saving;
+    ModuleSet for_viewing;
+    Instant demanded_at{};
   };
 
   void load(const PieceInfo& wanted, StorageSet holders);
   void fetch(const PieceInfo& wanted, StorageSet holders);
   void finish(const PieceInfo& wanted, const std::optional<Bytes>& bytes);
   void load_next();
+  void load_some(RunId id, Set& set, ModuleSet wanted, unsigned at_once);
+  void drop_demanded(Set& set) const;
 
   Host& host_;
   const Catalog& catalog_;
