@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <future>
 #include <memory>
@@ -7,6 +9,7 @@
 #include <numeric>
 
 #include "cli/client_command.h"
+#include "dectris/emulator.h"
 #include "udp/emulator.h"
 #include "udp/intake_process.h"
 
@@ -15,7 +18,10 @@ namespace {
 
 constexpr Duration kMostLead = 2ms;  // Of one module over another, in whole trains.
 
+constexpr std::array<std::string_view, 5> kSeriesOptions{"--trains", "--replay", "--lose", "--config", "--json"};
+
 struct EmulateOptions {
+  const CLI::App* command = nullptr;
   Emulation emulation;
   std::vector<unsigned> modules;
   std::optional<std::uint64_t> first_train;
@@ -36,9 +42,40 @@ std::map<std::uint64_t, Amount> by_train(const std::vector<Amount>& pairs) {
   return amounts;
 }
 
+// From now on they wait to be asked for.
+sigset_t hold_stop_signals() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int number : {SIGINT, SIGTERM}) ::sigaddset(&signals, number);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+Exit emulate_dectris(const Invocation& invocation, const EmulateOptions& options) {
+  for (const CLI::Option* option : options.command->get_options()) {
+    const std::string name = option->get_name();
+    if (option->count() != 0 && std::ranges::count(kSeriesOptions, name) == 0) {
+      return complain(Exit::usage, fmt::format("{} does not apply to a DECTRIS detector", name));
+    }
+  }
+  const sigset_t signals = hold_stop_signals();
+  bool is_stopped = false;
+  const Emulation& asked = options.emulation;
+  const dectris::SeriesSent sent = dectris::emulate_series(
+      invocation.config().detector, {asked.trains, asked.replay, asked.lose}, [&] {
+        const timespec no_time{};
+        return is_stopped = is_stopped || ::sigtimedwait(&signals, nullptr, &no_time) > 0;
+      });
+  const nlohmann::json figures{{"trains", sent.images}, {"withheld_images", sent.withheld}};
+  fmt::print("{}\n", invocation.json ? figures.dump()
+                                     : fmt::format("Sent {} images. Withheld {}.", sent.images, sent.withheld));
+  return Exit::done;
+}
+
 Exit emulate(const Invocation& invocation, EmulateOptions options) {
   const Config& config = invocation.config();
   const DetectorConfig& detector = config.detector;
+  if (detector.source == DetectorConfig::Source::dectris) return emulate_dectris(invocation, options);
   if (detector.source != DetectorConfig::Source::udp) {
     return complain(Exit::usage, "the emulator needs a hall with detector.source = \"udp\"");
   }
@@ -65,10 +102,7 @@ Exit emulate(const Invocation& invocation, EmulateOptions options) {
   emulation.pauses = by_train(options.pauses);
   emulation.jumps = by_train(options.jumps);
 
-  sigset_t signals;
-  ::sigemptyset(&signals);
-  for (const int number : {SIGINT, SIGTERM}) ::sigaddset(&signals, number);
-  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const sigset_t signals = hold_stop_signals();
   const std::stop_source stop;
   Lockstep lockstep(options.modules.size(), kMostLead / detector.beat.period);
   std::vector<std::future<Emulated>> modules;
@@ -112,6 +146,7 @@ const Registration kEmulate([](Commands& commands) {
   CLI::App& command =
       commands.add("emulate", "Play the detector: send its frames to the front-ends as UDP packets",
                    [options](const Invocation& in) { return emulate(in, *options); });
+  options->command = &command;
   command.add_option("--modules", options->modules, "Which to play (default: all)")
       ->transform(decimal())
       ->delimiter(',');

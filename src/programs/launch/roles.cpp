@@ -11,6 +11,7 @@
 #include "config/load.h"
 #include "config/roster.h"
 #include "control/control.h"
+#include "dectris/dectris_source.h"
 #include "device_recorder/recorder.h"
 #include "device_server/groups.h"
 #include "device_server/ownership/lost_claims.h"
@@ -201,6 +202,8 @@ void serve_role(const Config& config, NodeId self) {
         source = open_udp_source(config, self.index);
       } else if (config.detector.source == DetectorConfig::Source::plugin) {
         source = open_plugin_source(config.detector, self.index);
+      } else if (config.detector.source == DetectorConfig::Source::dectris) {
+        source = open_dectris_source(config.detector);
       } else {
         maker = open_frame_maker(config.detector, self.index, overlap_of(config));
       }

@@ -130,7 +130,7 @@ LiveTrain Assembly::measure(ModuleSet present) const {
       live.pulses.emplace_back(pulse_at(settings.pulses, chunk.position)).cell = chunk.cell();
     }
   }
-  if (!has_constants_) return live;
+  if (!has_constants_ && !settings.shape.counts_photons) return live;
 
   ModuleSet measured;
   for (const unsigned module : present.members()) {

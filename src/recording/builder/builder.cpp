@@ -462,7 +462,7 @@ void Builder::drop_closed(CatalogChange change) {
 
 bool Builder::can_build(const Run& run, TrainId train) {
   const RunSettings& settings = run.settings;
-  return settings.shape == config_.detector.shape &&
+  return settings.shape == config_.detector.shape && (!settings.is_armed() || settings.series) &&
          (!settings.needs_constants() || constants_.find(settings.dark_run) != nullptr) &&
          (config_.detector.gives_train_ids() ||
           train <= settings.beat.train_at(host_.wall() + kMostEarly));

@@ -7,6 +7,7 @@
 
 #include "processing/calibration/constants.h"
 #include "processing/calibration/corrector.h"
+#include "processing/plain/plain_values.h"
 
 namespace trainline {
 namespace {
@@ -52,18 +53,21 @@ Bytes render(const BuiltTrain& train, std::span<const std::uint32_t> positions) 
   std::vector<std::uint16_t> stored(
       shape.as_stored(train.recipe->settings.processing).frame_words());
   for (unsigned module = 0; module < shape.modules; ++module) {
+    const auto render_chunk = [&](const Chunk& chunk, std::span<float> out) {
+      const std::span bytes = train.pieces[module].span().subspan(chunk.offset, chunk.size);
+      if (!shape.takes_constants()) {
+        return PlainValues(shape, module, train.recipe->settings.series).render_chunk(bytes, out);
+      }
+      if (!decode_chunk(bytes, stored)) return false;
+      render_frame(train, module, chunk, stored, out);
+      return true;
+    };
     const Bytes& piece = train.pieces[module];
     const std::optional<PieceIndex> index = read_piece_index(piece.span(), piece.size());
     for (std::size_t i = 0; i < positions.size(); ++i) {
       const std::span out(
           reinterpret_cast<float*>(frames.data()) + (i * shape.modules + module) * pixels, pixels);
-      const Chunk* chunk = index ? &index->chunks.at(positions[i]) : nullptr;
-      if (chunk != nullptr &&
-          decode_chunk(piece.span().subspan(chunk->offset, chunk->size), stored)) {
-        render_frame(train, module, *chunk, stored, out);
-      } else {
-        std::ranges::fill(out, kNoValue);
-      }
+      if (!index || !render_chunk(index->chunks.at(positions[i]), out)) std::ranges::fill(out, kNoValue);
     }
   }
   return frames;

@@ -7,6 +7,7 @@
 
 #include "base/crc.h"
 #include "processing/calibration/constants.h"
+#include "processing/plain/plain_codec.h"
 
 namespace trainline {
 namespace {
@@ -113,7 +114,8 @@ std::size_t max_index_bytes(const Shape& shape, std::size_t trains) {
 }
 
 std::size_t max_piece_bytes(const Shape& shape, std::size_t trains) {
-  return trains * shape.frames * max_chunk_bytes(shape.frame_words()) +
+  const std::size_t chunk = shape.takes_constants() ? max_chunk_bytes(shape.frame_words()) : max_plain_chunk_bytes(shape);
+  return trains * shape.frames * chunk +
          max_index_bytes(shape, trains);
 }
 

@@ -48,7 +48,8 @@ std::shared_ptr<const ModuleEncoder> ModuleRecipes::encoder_for(TrainKey train, 
                  own == nullptr ? std::nullopt : std::optional(own->info.digest.crc));
   // Stages are given corrected ADU, so their builders decode and correct every frame anyway.
   const bool is_for_stages = !config_.processing.stages.empty();
-  if (own == nullptr ? run->settings.needs_constants() : is_behind || is_for_stages) {
+  const bool measures = own != nullptr || run->settings.shape.counts_photons;
+  if (measures ? is_behind || is_for_stages : run->settings.needs_constants()) {
     recipe = recipe.unjudged();
   }
   const auto known =
