@@ -1,5 +1,5 @@
 // A camera that counts its trains from 1 in each acquisition. Every pixel is the acquisition's
-// number, plus its cell's if the option `first_cell` has it name cells.
+// number, plus its cell's if the option `first_cell` has it name cells. As int32 it is -100,000.
 
 #include <algorithm>
 #include <chrono>
@@ -25,7 +25,11 @@ class Fickle final : public Source {
     const auto commit = [&](unsigned train, unsigned first, unsigned end) {
       for (unsigned position = first; position < end; ++position) {
         const auto cell = first_cell == 0 ? std::nullopt : std::optional(first_cell + position);
-        std::ranges::fill(sink.room(), acquisition + cell.value_or(0));
+        if (setup_.pixel == "int32") {
+          std::ranges::fill(sink.room_for<std::int32_t>(), -100'000);
+        } else {
+          std::ranges::fill(sink.room(), acquisition + cell.value_or(0));
+        }
         sink.commit(train, position, cell);
       }
     };
