@@ -1,7 +1,9 @@
 #include "files/folders/export_file.h"
 
 #include <algorithm>
-#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
 
 #include "files/hdf5.h"
 #include "files/layout/exdf.h"
@@ -25,9 +27,15 @@ void write_padded(PartFile& file, std::uint64_t offset, std::span<const std::byt
   file.disk().write(offset, {&pages, 1});
 }
 
-// One chunk for each frame position of each module that has a place in the file.
+// Where a module's offsets lie.
+struct OffsetsPlace {
+  std::uint64_t begin = 0;
+  std::uint64_t step = 0;  // From one frame position to the next.
+};
+
+// One chunk for each frame position of each module.
 Hdf5Overlay describe_offsets(const Shape& shape, RunId dark_run,
-                             const std::map<unsigned, std::uint64_t>& places, std::uint64_t end) {
+                             std::span<const OffsetsPlace> places, std::uint64_t end) {
   const auto lock = hdf5::lock();
   OverlayFile file(end);
   hdf5::set_attribute(file.root(), "dark_run", raw(dark_run));
@@ -37,10 +45,11 @@ Hdf5Overlay describe_offsets(const Shape& shape, RunId dark_run,
   const std::vector<hsize_t> extent = extent_of_frames(shape, {shape.modules, shape.frames});
   hdf5::Handle offsets =
       hdf5::create_dataset(file.root(), "offset", H5T_STD_U16LE, extent, properties);
-  for (const auto& [module, place] : places) {
+  for (hsize_t module = 0; module < shape.modules; ++module) {
     for (hsize_t frame = 0; frame < shape.frames; ++frame) {
       const hsize_t corner[] = {module, frame, 0, 0, 0};
-      file.adopt_chunk(offsets, corner, place + frame * shape.frame_bytes(), shape.frame_bytes());
+      file.adopt_chunk(offsets, corner, places[module].begin + frame * places[module].step,
+                       shape.frame_bytes());
     }
   }
   offsets.close();
@@ -101,14 +110,20 @@ fs::path ExportFile::finish(const FrameMarks* marks) {
 fs::path export_offsets(const fs::path& folder, const Shape& shape, RunId dark_run,
                         const std::function<Bytes(unsigned module)>& constants_of) {
   PartFile file(folder / "calibration" / "offset.h5");
-  std::map<unsigned, std::uint64_t> places;
   std::uint64_t end = kLogStart;
+  const auto append = [&](std::span<const std::byte> bytes) {
+    write_padded(file, end, bytes);
+    return std::exchange(end, end + page_ceil(bytes.size()));
+  };
+  std::vector<OffsetsPlace> places;
+  std::optional<std::uint64_t> zeros;  // One frame of them stands for all.
   for (unsigned module = 0; module < shape.modules; ++module) {
-    const Bytes constants = constants_of(module);
-    if (constants.empty()) continue;
-    write_padded(file, end, std::as_bytes(offsets_in(shape, constants)));
-    places[module] = end;
-    end += page_ceil(shape.fragment_bytes());
+    if (const Bytes constants = constants_of(module); !constants.empty()) {
+      places.push_back({append(std::as_bytes(offsets_in(shape, constants))), shape.frame_bytes()});
+      continue;
+    }
+    if (!zeros) zeros = append(std::vector<std::byte>(shape.frame_bytes()));
+    places.push_back({*zeros, 0});
   }
 
   const Hdf5Overlay overlay = describe_offsets(shape, dark_run, places, end);
