@@ -7,6 +7,9 @@ target_link_libraries(bench_processing PRIVATE trainline_processing trainline_so
 add_executable(bench_spots spots_bench.cpp)
 target_link_libraries(bench_spots PRIVATE trainline_processing)
 
+add_executable(bench_integration integration_bench.cpp)
+target_link_libraries(bench_integration PRIVATE trainline_processing)
+
 add_executable(bench_stages stages_bench.cpp)
 target_link_libraries(bench_stages PRIVATE trainline_processing benchmark::benchmark)
 

@@ -55,7 +55,7 @@ Client::Pending<Reply> Client::start(StartRequest request) {
 }
 
 Client::Pending<Reply> Client::stop() {
-  const StopRequest request{host_.random(), run_to_stop(mirror_.catalog())};
+  const StopRequest request{host_.random(), run_to_stop(mirror_.catalog()), /*with_queue=*/true};
   const auto added = stops_.emplace(request.request, Stop{{host_, mirror_, request}}).first;
   Pending<Reply> reply = added->second.reply;
   pursue_requests();

@@ -19,6 +19,7 @@ struct ChipArea {
   std::uint32_t row = 0, col = 0, rows = 0, cols = 0;
   // Of its first pixel from the module's, in pixels of the usual size.
   std::uint32_t rows_away = 0, cols_away = 0;
+  bool operator==(const ChipArea&) const = default;
 };
 // Row by row.
 std::vector<ChipArea> chips_of(Sensor sensor, const Shape& shape);
@@ -39,6 +40,7 @@ struct Panel {
 
   // (0, 0) is the outer corner of its first pixel.
   [[nodiscard]] Vector at(double row, double col) const;
+  bool operator==(const Panel&) const = default;
 };
 // Module by module. Throws std::runtime_error if the geometry is another detector's.
 std::vector<Panel> panels_of(const Geometry& geometry, const Shape& shape);
@@ -47,6 +49,10 @@ std::vector<Panel> panels_of(const Geometry& geometry, const Shape& shape);
 std::vector<bool> pixels_left_out(const Geometry& geometry, const Shape& shape);
 
 bool is_oriented(const Geometry& geometry);
+// Whether enough of it is stated to give each pixel's resolution.
+inline bool places_rings(const Geometry& geometry) {
+  return is_oriented(geometry) && !geometry.is_pixel_unstated;
+}
 // Fills in what `geometry` leaves open from `stated`, which is oriented and of the same detector.
 Geometry oriented_like(Geometry geometry, const Geometry& stated, const Shape& shape);
 

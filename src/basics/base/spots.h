@@ -16,6 +16,8 @@ namespace trainline {
 struct SpotTuning {
   static constexpr unsigned kMostPixels = 1000;           // That a spot can be asked to have.
   static constexpr unsigned kMostSpots = UINT16_MAX - 1;  // A frame's count stops here.
+  static constexpr std::size_t kMostAreas = 64;
+  static constexpr double kUsualIceRingWidth = 0.002;  // That of DIALS.
 
   std::uint32_t min_spots = 16;  // In a hit.
   std::uint32_t min_pixels = 3;  // In a spot.
@@ -27,6 +29,11 @@ struct SpotTuning {
   double ice_ring_width = 0;  // In 1/d², with d in ångströms.
   std::vector<PixelArea> masked;
 
+  [[nodiscard]] bool needs_geometry() const {
+    return d_min_angstrom != 0 || d_max_angstrom != 0 || ice_ring_width != 0;
+  }
+  // Such as "spacings under 2 Å; ice rings 0.002 wide". Empty if the search takes all pixels.
+  [[nodiscard]] std::string left_out() const;
   // Why it cannot be used. Empty if it can.
   [[nodiscard]] std::string flaw() const;
   bool operator==(const SpotTuning&) const = default;

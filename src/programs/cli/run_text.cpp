@@ -106,6 +106,7 @@ std::vector<std::string> hit_lines(const Run& run) {
           fmt::format("from train {}: {} of {}, at sigma {:g} and dispersion {:g}",
                       raw(std::max(tuning.from, run.first)), count_text(spots.min_spots, "spot"),
                       count_text(spots.min_pixels, "pixel"), spots.sigma, spots.dispersion));
+      if (!spots.left_out().empty()) lines.back() += ", without " + spots.left_out();
       continue;
     }
     lines.push_back(fmt::format("from train {}: over {:g}% of pixels above {:g} photons",

@@ -78,6 +78,7 @@ std::unique_ptr<Assembly> Analyst::begin_sample(TrainId train, unsigned frames,
                              .conversion = conversion_for(config_.processing.conversion,
                                                           config_.processing.follows_wavelength,
                                                           config_.detector.shape, geometry_, dark),
+                             .geometry = geometry_,
                              .pulses = pulses_sent(config_.detector.shape, dark, sending),
                              .measured_with = constants_.newest_loaded()};
   const Tuning& tuning = catalog_.tuning_at(train, tuning_horizon(config_.detector.beat, train));

@@ -5,7 +5,7 @@ set_source_files_properties(
   calibration/ceiling.cpp calibration/chip_sums.cpp calibration/common_mode.cpp
   calibration/corrector.cpp calibration/stage_correction.cpp calibration/stage_darks.cpp
   calibration/stage_pass.cpp calibration/stage_renewal.cpp spots/spot_finder.cpp
-  spots/candidates.cpp spots/column_sums.cpp spots/spot_search.cpp
+  spots/candidates.cpp spots/column_sums.cpp spots/spot_search.cpp spots/search_mask.cpp scattering/integrator.cpp
   PROPERTIES COMPILE_OPTIONS "-O3;-ffp-contract=off;-fno-trapping-math")
 
 if(TARGET test_processing)

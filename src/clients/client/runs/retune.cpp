@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/panels.h"
 #include "client/deadline.h"
 #include "protocol/mirror/proposer.h"
 
@@ -20,6 +21,46 @@ constexpr Duration kSafeNotice = 1s;
 constexpr Duration kAskEvery = 20ms;
 constexpr Duration kWaitForBuilders = 5s;
 
+void apply(const RetuneRequest& request, const Shape& shape, SpotTuning& spots) {
+  spots = {request.min_spots.value_or(spots.min_spots),
+           request.spot_pixels.value_or(spots.min_pixels),
+           request.spot_sigma.value_or(spots.sigma),
+           request.spot_dispersion.value_or(spots.dispersion),
+           request.spot_d_min.value_or(spots.d_min_angstrom),
+           request.spot_d_max.value_or(spots.d_max_angstrom),
+           request.ice_ring_width.value_or(spots.ice_ring_width),
+           request.spot_mask.value_or(spots.masked)};
+  for (const PixelArea& area : request.spot_mask.value_or(std::vector<PixelArea>{})) {
+    if (Region{{}, area.module, area.row, area.col, area.rows, area.cols}.fits(shape)) continue;
+    throw ClientError(Kind::bad_request,
+                      fmt::format("a rectangle of the mask is empty, or not within the detector's "
+                                  "{} modules of {} rows and {} columns",
+                                  shape.modules, shape.rows, shape.cols));
+  }
+}
+
+// A run goes by the geometry that it began with.
+void require_geometry(const RetuneRequest& request, const Config& config, const Catalog& catalog) {
+  if (request.spot_d_min.value_or(0) == 0 && request.spot_d_max.value_or(0) == 0 &&
+      request.ice_ring_width.value_or(0) == 0) {
+    return;
+  }
+  const auto require = [](const std::optional<Geometry>& geometry, const std::string& whose) {
+    if (geometry && places_rings(*geometry)) return;
+    throw ClientError(Kind::bad_request,
+                      fmt::format("limits of resolution and ice rings need a [geometry] with its "
+                                  "orientation and pixel size, which {} lacks",
+                                  whose));
+  };
+  // A geometry file is read only as a run starts.
+  if (!config.geometry || config.geometry->file.empty())
+    require(config.geometry, "the configuration");
+  for (const Run& run : catalog.runs(RunIndex::Group::open)) {
+    if (run.settings.keep != Keep::spots) continue;
+    require(run.settings.geometry, fmt::format("run {}", raw(run.id)));
+  }
+}
+
 void apply(const RetuneRequest& request, const DetectorConfig& detector, Tuning& tuning) {
   const Shape& shape = detector.shape;
   // What was tuned in a rehearsal says nothing about the real detector.
@@ -29,10 +70,7 @@ void apply(const RetuneRequest& request, const DetectorConfig& detector, Tuning&
   if (request.min_spots) tuning.stated.min_spots = is_real;
   tuning.lit_photons = request.lit_photons.value_or(tuning.lit_photons);
   tuning.hit_percent = request.hit_percent.value_or(tuning.hit_percent);
-  tuning.spots = {request.min_spots.value_or(tuning.spots.min_spots),
-                  request.spot_pixels.value_or(tuning.spots.min_pixels),
-                  request.spot_sigma.value_or(tuning.spots.sigma),
-                  request.spot_dispersion.value_or(tuning.spots.dispersion)};
+  apply(request, shape, tuning.spots);
   for (const std::string& name : request.dropped_regions) {
     if (std::erase_if(tuning.regions, [&](const Region& it) { return it.name == name; }) == 0) {
       throw ClientError(Kind::bad_request, fmt::format("there is no region {}", name));
@@ -136,6 +174,7 @@ class Retuning {
         std::max({catalog.retunable_from(horizon_), passed + 1, last_before_jump(catalog) + 1}));
     made_ = catalog.newest_tuning();
     apply(request_, detector, made_);
+    require_geometry(request_, session_.config(), catalog);
     ++made_.revision;
     made_.from =
         beat.train_from(request_.from.value_or(std::max(earliest, beat.train_at(now + kNotice))));

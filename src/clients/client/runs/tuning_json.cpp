@@ -6,11 +6,15 @@ using Json = nlohmann::ordered_json;
 
 Json tuning_json(const Tuning& tuning) {
   Json regions = Json::object();
-  for (const Region& region : tuning.regions) {
-    regions[region.name] = {{"module", region.module},
-                            {"rows", {region.row, region.row + region.rows}},
-                            {"cols", {region.col, region.col + region.cols}}};
-  }
+  const auto rectangle = [](const auto& it) -> Json {
+    return {{"module", it.module},
+            {"rows", {it.row, it.row + it.rows}},
+            {"cols", {it.col, it.col + it.cols}}};
+  };
+  for (const Region& region : tuning.regions) regions[region.name] = rectangle(region);
+  Json mask = Json::array();
+  for (const PixelArea& area : tuning.spots.masked) mask.push_back(rectangle(area));
+  const auto or_null = [](double limit) { return limit == 0 ? Json() : Json(limit); };
   return {{"revision", tuning.revision},
           {"from_train", raw(tuning.from)},
           {"lit_photons", tuning.lit_photons},
@@ -19,6 +23,10 @@ Json tuning_json(const Tuning& tuning) {
           {"spot_pixels", tuning.spots.min_pixels},
           {"spot_sigma", tuning.spots.sigma},
           {"spot_dispersion", tuning.spots.dispersion},
+          {"spot_d_min", or_null(tuning.spots.d_min_angstrom)},
+          {"spot_d_max", or_null(tuning.spots.d_max_angstrom)},
+          {"ice_ring_width", or_null(tuning.spots.ice_ring_width)},
+          {"spot_mask", mask},
           {"regions", regions}};
 }
 

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "base/panels.h"
 #include "catalog/constants_coverage.h"
 #include "catalog/dark_runs.h"
 #include "catalog/margin.h"
+#include "catalog/run_queue.h"
 #include "config/roster.h"
 #include "control/placement/room_forecast.h"
 #include "control/runs/beam.h"
@@ -26,13 +28,17 @@ constexpr std::uint64_t kMostTrains = 1'000'000'000;
 std::optional<Objection> lack_of_room(const Config& config, const Catalog& catalog,
                                       const HallView& view, const RunSettings& settings,
                                       const StartRequest& request) {
-  std::optional<std::uint64_t> trains = request.trains;
   const std::optional<RoomForecast> room =
       forecast_room(config, catalog, view, settings, nullptr, request.sources);
   const std::uint64_t for_now = std::max<std::uint64_t>(3, kOpenEndedRoom / settings.beat.period);
+  std::uint64_t needed = request.trains.value_or(for_now);
+  for (const Run* ahead : run_queue(catalog, view.hall_time())) {
+    if (!request.may_queue || !ahead->last) continue;
+    needed += ahead->trains_before(*ahead->last + 1) - ahead->tally.total();
+  }
   // With an archive, room is made as the run goes.
-  if (config.archive.exists() && trains > for_now) trains.reset();
-  const auto count = static_cast<double>(trains.value_or(for_now));
+  const auto count =
+      static_cast<double>(config.archive.exists() ? std::min(needed, for_now) : needed);
   if (!room || count <= room->trains) return std::nullopt;
   // It may pass, because the files of a run that was just deleted take a moment to go.
   return Objection{
@@ -84,6 +90,31 @@ std::optional<Objection> misfit_of_sources(const Config& config, const Catalog& 
                                           source.name)};
   }
   return std::nullopt;
+}
+
+// `other` is the newest run, and has triggers to come. Nothing if the new one can be queued.
+std::optional<Objection> wait_for_triggers(const Catalog& catalog, const HallView& view,
+                                           const Run& other, const RunSettings& settings,
+                                           const StartRequest& request) {
+  const Beat& beat = other.settings.beat;
+  std::string advice = "wait for it, or use `run stop`";
+  if (request.may_queue) {
+    if (!other.last) {
+      advice = "it has no last train for another to follow, so use `run stop`";
+    } else if (other.settings.dark || settings.dark) {
+      advice = "a dark run cannot be part of a queue, so wait for it";
+    } else if (beat.period != settings.beat.period || beat.step != settings.beat.step) {
+      advice = "it has another train rate, so wait for it";
+    } else if (run_queue(catalog, view.hall_time()).size() > kMostQueuedRuns) {
+      advice = fmt::format("{} runs are queued already, so try again later", kMostQueuedRuns);
+    } else {
+      return std::nullopt;
+    }
+  }
+  // The report of its last train may be on its way.
+  const bool is_due = other.last && beat.trigger_of(*other.last) < view.hall_time();
+  return Objection{is_due ? Objection::Kind::passing : Objection::Kind::for_now,
+                   fmt::format("run {} still has triggers to come; {}", raw(other.id), advice)};
 }
 
 std::optional<Objection> overload_of(const Catalog& catalog, const HallView& view) {
@@ -175,18 +206,20 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
   }
   if (const Run* other = catalog.triggering_at(view.hall_time());
       other != nullptr && (!other->last || beam.reached(*other) < other->last)) {
-    // The report of its last train may be on its way.
-    const bool is_due =
-        other->last && other->settings.beat.trigger_of(*other->last) < view.hall_time();
-    return Objection{
-        is_due ? passing : for_now,
-        fmt::format("run {} still has triggers to come; wait for it, or use `run stop`",
-                    raw(other->id))};
+    if (auto objection = wait_for_triggers(catalog, view, *other, settings, request))
+      return objection;
   }
   if (config.geometry && !settings.geometry) {
     return Objection{for_now,
                      "the hall has a [geometry], and this configuration has none; if it is being "
                      "saved, try again, and otherwise run `trainline reload`"};
+  }
+  if (settings.keep == Keep::spots && catalog.newest_tuning().spots.needs_geometry() &&
+      !(settings.geometry && places_rings(*settings.geometry))) {
+    return Objection{for_now,
+                     "the search for spots is limited by resolution, which needs a [geometry] with "
+                     "its orientation and pixel size; state those, or run `trainline tune "
+                     "--spot-d-min 0 --spot-d-max 0 --no-ice-rings`"};
   }
   if (request.recorded_devices != 0 &&
       request.recorded_devices != recording_fingerprint(config.devices)) {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "catalog/dark_runs.h"
+#include "catalog/run_queue.h"
 #include "catalog/trigger_time.h"
 #include "control/runs/admission.h"
 #include "control/runs/beam.h"
@@ -63,7 +64,7 @@ bool RunDesk::on_message(NodeId from, const Message& message) {
     on_tick();
   } else if (const auto* stop = std::get_if<StopRequest>(&message)) {
     accept(from, stop->request, std::nullopt);
-    if (requests_.contains(stop->request)) requests_.at(stop->request).stopping = stop->run;
+    if (requests_.contains(stop->request)) requests_.at(stop->request).stop = *stop;
     on_tick();
   } else if (const auto* ask = std::get_if<ConstantsRequest>(&message)) {
     // A dark run that is not in use is loaded by nobody.
@@ -187,11 +188,14 @@ std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
   const std::optional<Duration> delay = time_to_reach_frontends(id, request);
   if (!delay) return std::nullopt;
   const Duration lead = std::max(kLead, *delay - config_.detector.buffer / 4);
-  const TrainId first = settings.beat.train_at(view_.hall_time() + lead) + settings.beat.step;
+  TrainId first = settings.beat.train_at(view_.hall_time() + lead) + settings.beat.step;
+  const Run* ahead = start.may_queue ? catalog.triggering_at(view_.hall_time()) : nullptr;
+  const bool is_queued = ahead != nullptr && ahead->last && *ahead->last + ahead->step() >= first;
+  if (is_queued) first = *ahead->last + ahead->step();
   std::optional<TrainId> last;
   if (start.trains) last = first + (*start.trains - 1) * settings.beat.step;
-  propose(request, StartRun{id, settings, first, last, tuning_horizon(settings.beat, first), true,
-                            newest_archived_.value_or(RunId{}), start.sources});
+  propose(request, {StartRun{id, settings, first, last, tuning_horizon(settings.beat, first), true,
+                             newest_archived_.value_or(RunId{}), start.sources, is_queued}});
   return std::nullopt;
 }
 
@@ -223,12 +227,12 @@ std::optional<Duration> RunDesk::time_to_reach_frontends(std::uint64_t id, Reque
 }
 
 std::optional<Reply> RunDesk::pursue_stop(std::uint64_t id, Request& request) {
-  if (request.stopped) return Reply{id, Result::done, request.stopping, {}};
+  if (request.stopped) return Reply{id, Result::done, request.stop.run, {}};
   const Catalog& catalog = keeper_.catalog();
-  if (!keeper_.writable() || request.stopping > catalog.newest_run()) return std::nullopt;
+  if (!keeper_.writable() || request.stop.run > catalog.newest_run()) return std::nullopt;
   const WallTime now = view_.hall_time();
   const Beam beam(config_, view_);
-  const Run* run = catalog.find(request.stopping);
+  const Run* run = catalog.find(request.stop.run);
   const auto is_over = [&] {
     return !has_triggers_left(*run, now) || (run->last && beam.reached(*run) >= run->last);
   };
@@ -237,6 +241,11 @@ std::optional<Reply> RunDesk::pursue_stop(std::uint64_t id, Request& request) {
     const bool is_stopped = run != nullptr && run->end_cause == EndCause::stopped;
     return Reply{id, Result::done, is_stopped ? run->id : RunId{}, "it has no triggers to come"};
   }
+  std::vector<const Run*> queue;
+  if (request.stop.with_queue && run->was_queued) queue = run_queue(catalog, now);
+  std::erase_if(queue, [&](const Run* it) { return it->id >= run->id; });
+  queue.push_back(run);
+  run = queue.front();
   // A detector's last trains before the request may still be on their way.
   const Duration waited = host_.now() - request.received;
   std::optional<TrainId> last;
@@ -246,16 +255,17 @@ std::optional<Reply> RunDesk::pursue_stop(std::uint64_t id, Request& request) {
     last = beam.last_if_stopped(*run, now - waited)
                .value_or(run->settings.beat.train_at(now - waited));
   }
-  if (last) propose(request, StopRun{run->id, *last, EndCause::stopped});
+  if (last) propose(request, stops_of(queue, *last, EndCause::stopped));
   return std::nullopt;
 }
 
-void RunDesk::propose(Request& request, Command command) {
+void RunDesk::propose(Request& request, std::vector<Command> commands) {
   if (host_.now() - request.proposed < kProposeAgainAfter) return;
   request.proposed = host_.now();
   const std::uint64_t token = host_.random();
   request.in_doubt.insert(token);
-  keeper_.propose({std::move(command), Barrier{token}});
+  commands.emplace_back(Barrier{token});
+  keeper_.propose(std::move(commands));
 }
 
 }  // namespace trainline

@@ -33,7 +33,7 @@ class RunDesk {
     NodeId client;
     std::optional<StartRequest> start;  // Or else a stop.
     Instant received;
-    RunId stopping{};
+    StopRequest stop;
     bool stopped = false;
     Instant proposed{};
     std::set<std::uint64_t> in_doubt;  // The barriers behind proposals that may yet commit.
@@ -49,7 +49,7 @@ class RunDesk {
   std::optional<Reply> pursue_start(std::uint64_t id, Request& request);
   std::optional<Duration> time_to_reach_frontends(std::uint64_t id, Request& request);
   std::optional<Reply> pursue_stop(std::uint64_t id, Request& request);
-  void propose(Request& request, Command command);
+  void propose(Request& request, std::vector<Command> commands);
 
   Host& host_;
   const Config& config_;

@@ -261,7 +261,9 @@ const ModuleEncoder::Tools& ModuleEncoder::tools() const {
           tools->corrector.emplace(recipe_.shape, recipe_.module, constants_, recipe_.form,
                                    recipe_.conversion, recipe_.tuning);
       if (is_calibrated_ && recipe_.spots_on) {
-        tools->spots.emplace(corrector, *recipe_.spots_on, recipe_.tuning.spots);
+        tools->spots.emplace(
+            corrector, *recipe_.spots_on, recipe_.tuning.spots,
+            SearchMask(recipe_.shape, recipe_.module, recipe_.tuning.spots, recipe_.place));
       }
     }
     tools_ = std::move(tools);

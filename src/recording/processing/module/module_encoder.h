@@ -10,6 +10,7 @@
 #include "base/geometry.h"
 #include "base/tuning.h"
 #include "processing/module/fragment.h"
+#include "processing/scattering/placed_module.h"
 
 namespace trainline {
 
@@ -25,6 +26,7 @@ struct ModuleRecipe {
   std::optional<Sensor> spots_on;  // If spots are sought: the chips whose edges are left out.
   std::uint32_t audited_per_million = 0;
   bool judges = true;  // Otherwise it measures nothing, and its form must be lossless.
+  std::optional<PlacedModule> place;  // Only if the tuning limits the search by resolution.
 
   // A checksum of all that decides the numbers in a summary. Only summaries that have the same may
   // be added up. It leaves out the thresholds for hits, which builders apply.

@@ -63,10 +63,12 @@ std::size_t count_low_zeros(const Corrector& corrector, std::span<const std::byt
 
 }  // namespace
 
-SpotSearch::SpotSearch(Corrector corrector, Sensor sensor, const SpotTuning& tuning)
+SpotSearch::SpotSearch(Corrector corrector, Sensor sensor, const SpotTuning& tuning,
+                       SearchMask left_out)
     : corrector_(std::move(corrector)),
       tuning_(tuning),
-      masked_(double_size_pixels(sensor, corrector_.plan().shape)) {
+      masked_(double_size_pixels(sensor, corrector_.plan().shape)),
+      left_out_(std::move(left_out)) {
   const std::span mask = pixel_maps_in(corrector_.plan().shape, corrector_.plan().constants).mask;
   for (std::size_t pixel = 0; pixel < mask.size(); ++pixel) {
     if (mask[pixel] != 0) masked_.push_back(pixel);
@@ -97,6 +99,7 @@ FoundSpots SpotSearch::find(std::span<const std::byte> frame, Pulse pulse, GainM
     }
   }
   for (const std::size_t pixel : masked_) counts[pixel] = kUnknownCount;
+  left_out_.apply(counts);
   FoundSpots found =
       find_spots(counts, corrector_.plan().shape.cols, tuning_, best_simd_path(), uncounted);
   if (!found.doubt && unread > most_unread) found.doubt = FrameReason::bad_readout;

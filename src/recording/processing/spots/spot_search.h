@@ -6,6 +6,7 @@
 #include "base/geometry.h"
 #include "base/pulses.h"
 #include "processing/calibration/corrector.h"
+#include "processing/spots/search_mask.h"
 #include "processing/spots/spot_finder.h"
 
 namespace trainline {
@@ -14,7 +15,8 @@ namespace trainline {
 // Any number of threads may use one at once.
 class SpotSearch {
  public:
-  SpotSearch(Corrector corrector, Sensor sensor, const SpotTuning& tuning);
+  SpotSearch(Corrector corrector, Sensor sensor, const SpotTuning& tuning,
+             SearchMask left_out = {});
 
   // `counts` and `sums` are what the corrector made of the raw `frame`. It spoils the counts.
   [[nodiscard]] FoundSpots find(std::span<const std::byte> frame, Pulse pulse, GainMode mode,
@@ -24,6 +26,7 @@ class SpotSearch {
   Corrector corrector_;
   SpotTuning tuning_;
   std::vector<std::size_t> masked_;
+  SearchMask left_out_;
 };
 
 }  // namespace trainline

@@ -1,8 +1,21 @@
 #include "protocol/constants/recipes.h"
 
+#include <stdexcept>
+
 #include "base/panels.h"
 
 namespace trainline {
+namespace {
+
+// With none, the search takes all pixels, and so keeps more frames and never fewer.
+std::optional<PlacedModule> place_in(const RunSettings& settings, unsigned module) try {
+  if (!settings.geometry || !places_rings(*settings.geometry)) return std::nullopt;
+  return place_module(*settings.geometry, settings.shape, module);
+} catch (const std::runtime_error&) {
+  return std::nullopt;  // A geometry file is read only as the first run starts.
+}
+
+}  // namespace
 
 // Raw frames are stored without constants, but are measured with those that their run began with.
 RunId dark_run_for(const RunSettings& settings) {
@@ -28,6 +41,7 @@ ModuleRecipe recipe_for(const RunSettings& settings, const Tuning& tuning, unsig
   if (settings.keep == Keep::spots) {
     recipe.spots_on = sensor_of(settings.geometry, settings.shape, settings.detector_name);
   }
+  if (tuning.spots.needs_geometry()) recipe.place = place_in(settings, module);
   return recipe;
 }
 
