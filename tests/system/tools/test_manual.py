@@ -47,6 +47,7 @@ class = "valve"
 """
     },
     "docs/guide/recording.md": {"sh": DARK + RUN + RUN},
+    "docs/guide/scans.md": {"toml": '[[devices]]\nname = "HLS_EXP/MOTOR/X"\nclass = "motor"\n'},
     "docs/guide/scripting.md": {
         "cpp": """#include "client/client.h"
 #include "config/load.h"
