@@ -42,10 +42,12 @@ void check_memory(const Section& hall, const Config& config) {
   const unsigned parity = protection.aim.parity_rows(
       shape.modules,
       protection.domains(protection.aim.of, StorageSet::first(config.hall.storage)).size());
-  need("builder_memory_gb", config.hall.builder_memory_bytes,
-       shape.fragment_bytes() * (shape.modules + parity), "one train with its parity");
-  need("storage_memory_gb", config.hall.storage_memory_bytes, shape.fragment_bytes(),
-       "one fragment");
+  const unsigned trains = config.hall.block_trains;
+  const std::uint64_t fragment = shape.fragment_bytes() * trains;
+  need("builder_memory_gb", config.hall.builder_memory_bytes, fragment * (shape.modules + parity),
+       trains == 1 ? "one train with its parity" : "one block of trains with its parity");
+  need("storage_memory_gb", config.hall.storage_memory_bytes, fragment,
+       trains == 1 ? "one fragment" : "one module's block of trains");
 }
 
 void read_hosts(Section section, Config& config) {
@@ -135,10 +137,11 @@ Config load_config_text(const fs::path& file, const fs::path& text_file) {
 
   read_hall(hall, folder, config.hall);
   read_detector(detector, folder, config.detector);
-  if (!document.at_path("hall.trains_per_file")) {
-    config.hall.trains_per_file =
-        default_trains_per_file(config.detector.shape, config.detector.beat.period);
-  }
+  config.hall.trains_per_file =
+      document.at_path("hall.trains_per_file")
+          ? in_whole_blocks(config.hall.trains_per_file, config.hall.block_trains)
+          : default_trains_per_file(config.detector.shape, config.detector.beat.period,
+                                    config.hall.block_trains);
   config.geometry = read_geometry(geometry, folder, config.detector);
 
   read_bytes(network, "port_queue_kib", config.network.port_queue_bytes, 1024, 0, 1 << 20);

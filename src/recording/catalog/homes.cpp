@@ -13,13 +13,13 @@ constexpr std::uint8_t kNowhere = 0xff;  // The train was lost, or has no home y
 constexpr std::uint8_t kMissing = 0xfe;  // The piece has to be rebuilt.
 constexpr std::int64_t kReluctance = 8;  // What a move costs if a node without room takes part.
 
-// Rows of the range, from `begin` to before `end`.
+// Cells of the range, from `begin` to before `end`.
 struct Span {
   std::uint32_t begin = 0;
   std::uint32_t end = 0;
 };
 
-// Chooses the segments of one module. The row of a train is its place in the range.
+// Chooses the segments of one module. Its rows are the range's cells, so no block is ever cut.
 class Cutter {
  public:
   Cutter(NodeList landed, Offers& offers, std::uint64_t seed)
@@ -129,14 +129,14 @@ class Cutter {
 // By module and row.
 std::vector<NodeList> where_pieces_are(const Run& run, std::uint32_t range) {
   const TrainId first = run.range_first(range);
-  const auto row_of = [&](TrainId train) { return (train - first) / run.step(); };
+  const auto row_of = [&](TrainId train) { return run.cell_of(train) - run.cell_of(first); };
   std::vector<NodeList> landed(run.settings.shape.modules,
                                NodeList(row_of(run.range_last(range)) + 1, kNowhere));
   if (run.archived(range)) {
     const Homes homes = homes_of(run.settings, *run.placement(range));
     for (unsigned module = 0; module < homes.size(); ++module) {
       for (const Segment& segment : homes[module]) {
-        const std::size_t begin = std::min<std::size_t>(segment.first, landed[module].size());
+        const std::size_t begin = std::min<std::size_t>(segment.first / run.settings.cell_trains(), landed[module].size());
         std::ranges::fill(std::span(landed[module]).subspan(begin), segment.node);
       }
     }
@@ -159,10 +159,10 @@ std::vector<NodeList> where_found(const Run& run, std::uint32_t range,
   const TrainId first = run.range_first(range);
   const TrainId last = run.range_last(range);
   std::vector<NodeList> places(run.settings.shape.modules,
-                               NodeList((last - first) / run.step() + 1, kNowhere));
+                               NodeList(run.cell_of(last) - run.cell_of(first) + 1, kNowhere));
   for (const auto& [key, holding] : found) {
     if (key.train < first || key.train > last) continue;
-    const std::size_t row = (key.train - first) / run.step();
+    const std::size_t row = run.cell_of(key.train) - run.cell_of(first);
     if (key.part.kind == Part::Kind::parity) {
       for (const unsigned module :
            (holding.info.modules & ModuleSet::first(places.size())).members()) {
@@ -176,10 +176,10 @@ std::vector<NodeList> where_found(const Run& run, std::uint32_t range,
   return places;
 }
 
-std::vector<Segment> segments_of(const NodeList& homes) {
+std::vector<Segment> segments_of(const NodeList& homes, std::uint32_t cell_trains) {
   std::vector<Segment> segments;
   for (std::uint32_t row = 0; row < homes.size(); ++row) {
-    if (row == 0 || homes[row] != homes[row - 1]) segments.push_back({row, homes[row]});
+    if (row == 0 || homes[row] != homes[row - 1]) segments.push_back({row * cell_trains, homes[row]});
   }
   return segments;
 }
@@ -198,6 +198,10 @@ Homes choose_homes(const Run& run, std::uint32_t range, Offers& offers,
                    const std::map<PieceKey, Holding>* found) {
   // A file that has been sealed is not to change: however short, it stays, and it does not grow.
   const bool is_archived = run.archived(range);
+  const std::uint32_t cell = run.settings.cell_trains();
+  const auto room_for_trains = offers.room;
+  for (std::uint64_t& room : offers.room) room = room / cell + (room % cell == 0 ? 0 : 1);
+  const auto room_for_cells = offers.room;
   // Room is not spent on tidiness if the pieces that have to move may need it.
   const std::uint64_t most_room = std::ranges::max(offers.room);
   std::vector<Cutter> cutters;
@@ -214,7 +218,11 @@ Homes choose_homes(const Run& run, std::uint32_t range, Offers& offers,
   Homes homes;
   for (Cutter& cutter : cutters) {
     cutter.fill_gaps(!is_archived, load);
-    homes.push_back(segments_of(cutter.homes()));
+    homes.push_back(segments_of(cutter.homes(), cell));
+  }
+  for (std::size_t node = 0; node < offers.room.size(); ++node) {
+    const std::uint64_t given = (room_for_cells.at(node) - offers.room.at(node)) * cell;
+    offers.room.at(node) = room_for_trains.at(node) - std::min(room_for_trains.at(node), given);
   }
   return homes;
 }

@@ -168,6 +168,12 @@ unsigned parity_rows(const RunSettings& run, StorageSet nodes) {
   return parity_rows(run, failure_groups(run, nodes).size());
 }
 
+std::uint64_t turn_number(const Run& run, TrainId train) {
+  return run.cell_of(train) + run.trains_before(train) % run.settings.cell_trains();
+}
+
+TrainId turn_id(const Run& run, TrainId train) { return run.train_number(turn_number(run, train)); }
+
 Layout lay_out(const RunSettings& run, StorageSet nodes, TrainId train) {
   const StorageSet all = StorageSet::first(run.storage);
   check(!nodes.empty(), "a layout has a storage node");
@@ -275,7 +281,7 @@ Layout layout_in(const Run& run, const Placement& placement, const Verdict& verd
     layout.modules[module] =
         std::prev(std::ranges::upper_bound(segments, row, {}, &Segment::first))->node;
   }
-  return fit_to(rule, std::move(layout), placement.nodes, placement.takers, verdict.train);
+  return fit_to(rule, std::move(layout), placement.nodes, placement.takers, turn_id(run, verdict.train));
 }
 
 StorageSet constants_holders(const RunSettings& run, StorageSet nodes, unsigned module) {

@@ -27,6 +27,12 @@ bool is_laid_out_for(const RunSettings& rule, const Run& run, const Placement& p
 unsigned parity_rows(const RunSettings& run, unsigned groups);
 unsigned parity_rows(const RunSettings& run, StorageSet nodes);
 
+// Blocks take turns at the nodes by this number. It counts the cells, and the trains within one, or
+// the blocks of slow triggers would all get the same.
+std::uint64_t turn_number(const Run& run, TrainId train);
+// The same, for those of the functions below that take an ID.
+TrainId turn_id(const Run& run, TrainId train);
+
 // The layout of a run that has no table, in which module m goes to node `m % run.storage`. Taking a
 // node out of `nodes` moves few pieces but its own. They may include nodes that were added after
 // the run began. Stored: releases up to 0.2.0 placed every range this way.

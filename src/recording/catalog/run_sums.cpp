@@ -1,9 +1,14 @@
 #include "catalog/run_sums.h"
 
+#include <algorithm>
+
 #include "catalog/ledger_row.h"
+#include "catalog/trigger_time.h"
 
 namespace trainline {
 namespace {
+
+constexpr std::uint32_t kWaitSamples = 8;
 
 void count_outcome(Run& run, const LedgerRow& row, std::uint64_t trains) {
   if (row.outcome == Outcome::complete) {
@@ -51,6 +56,22 @@ void count(Run& run, const Verdict& verdict) {
       if (const TrainResult* result = verdict.result_at(offset)) count(run.harvest, *result);
     }
   }
+}
+
+std::vector<WaitSample> sample_waits(const Run& run, const Decide& decide, WallTime decided_at) {
+  std::vector<WaitSample> samples;
+  if (decide.times.began == WallTime{}) return samples;
+  const Verdict& verdict = decide.verdict;
+  const std::uint32_t most = (verdict.trains() + kWaitSamples - 1) / kWaitSamples;
+  for (const auto [first, trains] : verdict.alike()) {
+    if (!verdict.block.gaps.empty() && !row_of(verdict, first, run.step()).saved()) continue;
+    for (std::uint32_t done = 0; done < trains; done += most) {
+      const WallTime triggered = trigger_time(run.settings, verdict, first + done);
+      samples.push_back(
+          {waits_of(decide.times, triggered, decided_at), std::min(most, trains - done)});
+    }
+  }
+  return samples;
 }
 
 }  // namespace trainline

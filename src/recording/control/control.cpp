@@ -1,4 +1,6 @@
 #include "control/control.h"
+#include "catalog/ledger_row.h"
+#include "catalog/run_sums.h"
 #include "catalog/limping.h"
 #include "catalog/trigger_time.h"
 #include "control/placement/exposure.h"
@@ -232,17 +234,19 @@ void Control::count(const Command& command) {
   const auto* decide = std::get_if<Decide>(&command);
   if (decide == nullptr || is_track(decide->run) || decide->verdict.decided_at < counting_since_)
     return;
-  const Outcome outcome = decide->verdict.outcome;
-  if (outcome == Outcome::complete) ++counted_.complete;
-  if (outcome == Outcome::partial) ++counted_.partial;
-  if (outcome == Outcome::lost) ++counted_.lost;
-  if (decide->times.began == WallTime{}) return;
+  const Run& run = *keeper_.catalog().find(decide->run);
+  for (const auto [first, trains] : decide->verdict.alike()) {
+    const Outcome outcome = row_of(decide->verdict, first, run.step()).outcome;
+    if (outcome == Outcome::complete) counted_.complete += trains;
+    if (outcome == Outcome::partial) counted_.partial += trains;
+    if (outcome == Outcome::lost) counted_.lost += trains;
+  }
   // A control node whose clock is ahead must not make trains seem late.
-  const TrainWaits waits = waits_of(
-      decide->times, trigger_time(keeper_.catalog().find(decide->run)->settings, decide->verdict),
-      std::min(decide->verdict.decided_at, view_.hall_time()));
-  histograms_.add(waits);
-  delays_.on_saved(decide->times, waits);
+  const std::vector<WaitSample> samples =
+      sample_waits(run, *decide, std::min(decide->verdict.decided_at, view_.hall_time()));
+  for (const auto& [waits, trains] : samples) histograms_.add(waits, trains);
+  // That a block takes time to fill is no delay.
+  if (!samples.empty()) delays_.on_saved(decide->times, samples.back().waits);
 }
 
 void Control::send_report() {

@@ -25,7 +25,7 @@ constexpr std::uint64_t kBytesPerSeries = 32;
 std::uint64_t bytes_for_moves(const Config& config) {
   if (config.hall.storage == 1) return 0;
   const auto pieces =
-      std::min<std::uint64_t>(std::max(kFewestToMove, kUnforeseen / config.detector.beat.period),
+      std::min<std::uint64_t>(std::max(kFewestToMove * config.hall.block_trains, kUnforeseen / config.detector.beat.period),
                               kRangesToMove * config.hall.trains_per_file);
   return pieces * (max_piece_bytes(config.detector.shape) + kPiecePaddingBytes);
 }

@@ -15,7 +15,9 @@ bool may_be_refilled(const RangeRepair::Context& context, RangeKey range) {
 OpenRefill::OpenRefill(const RangeRepair::Context& context, RangeKey range,
                        const std::vector<PieceKey>& lacking)
     : context_(context), range_(range) {
-  for (const PieceKey& key : lacking) errands_[key.train].push_back(key.part);
+  for (const PieceKey& key : lacking) {
+errands_[{range, key.train, key.attempt, {}}].push_back(key.part);
+}
 }
 
 bool OpenRefill::advance() {
@@ -43,10 +45,13 @@ bool OpenRefill::advance() {
   return errands_.empty() && obtained_.empty() && under_way_ + storing_ == 0;
 }
 
-void OpenRefill::gather(TrainId train, const std::vector<Part>& parts) {
+void OpenRefill::gather(const PieceKey& attempt, const std::vector<Part>& parts) {
   const Run& run = *context_.catalog.find(range_.run);
-  const auto found = run.verdicts.find(train);
-  if (found == run.verdicts.end() || !found->second.saved()) return;
+  const auto end = run.verdicts.upper_bound(run.cell_last(attempt.train));
+  const auto found = std::find_if(run.verdicts.lower_bound(attempt.train), end, [&](const auto& it) {
+    return it.second.key(range_, {}) == attempt;
+  });
+  if (found == end) return;
   const auto verdict = std::make_shared<const Verdict>(found->second);
   if (!verdict->has(parts) || !can_rebuild(verdict->present(), survey_->copies_of(*verdict))) {
     return;

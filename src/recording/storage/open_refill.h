@@ -21,11 +21,11 @@ class OpenRefill : public std::enable_shared_from_this<OpenRefill> {
   bool advance();
 
  private:
-  void gather(TrainId train, const std::vector<Part>& parts);
+  void gather(const PieceKey& attempt, const std::vector<Part>& parts);
 
   const RangeRepair::Context& context_;
   RangeKey range_;
-  std::map<TrainId, std::vector<Part>> errands_;
+  std::map<PieceKey, std::vector<Part>> errands_;  // The keys name no part.
   bool has_asked_ = false;
   std::shared_ptr<Survey> survey_;
   std::deque<Piece> obtained_;

@@ -277,10 +277,16 @@ void PieceServer::let_go(NodeId from, const PieceKey& key) {
 // A range can have a million pieces on one node. The asker fetches them page by page, so that they
 // outgrow neither a message nor what may wait on a link.
 void PieceServer::send_page(NodeId to, HoldingsReply reply) {
-  if (reply.pieces.size() > HoldingsReply::kMostPieces) {
+  // The trains of a block take less than pieces of their own would, and its gaps may take more.
+  std::size_t page = 0;
+  for (std::size_t weight = 0; page < reply.pieces.size() && weight < HoldingsReply::kMostPieces;) {
+    const TrainBlock& block = reply.pieces.rbegin()[static_cast<std::ptrdiff_t>(page++)].block;
+    weight += 1 + block.trains.size() / 2 + 2 * block.gaps.size();
+  }
+  if (page < reply.pieces.size()) {
     std::vector<PieceInfo> rest = std::move(reply.pieces);
-    reply.pieces.assign(rest.end() - HoldingsReply::kMostPieces, rest.end());
-    rest.resize(rest.size() - HoldingsReply::kMostPieces);
+    reply.pieces.assign(rest.end() - static_cast<std::ptrdiff_t>(page), rest.end());
+    rest.resize(rest.size() - page);
     remainders_[{to, reply.token}] = {std::move(rest), host_.now()};
     reply.more = true;
   }

@@ -29,6 +29,19 @@ std::string why_out_of_reach(const PieceKey& key) {
   return fmt::format("too few pieces of train {} are in reach", raw(key.train));
 }
 
+using Rows = std::vector<std::uint32_t>;
+
+// The places in their range of the trains that the verdict has saved.
+Rows saved_rows(const Run& run, const Verdict& verdict) {
+  Rows rows;
+  for (const auto [first, trains] : verdict.alike()) {
+    if (!row_of(verdict, first, run.step()).saved()) continue;
+    const std::uint32_t row = row_of(run, verdict.train) + first;
+    for (std::uint32_t more = 0; more < trains; ++more) rows.push_back(row + more);
+  }
+  return rows;
+}
+
 }  // namespace
 
 void RangeRepair::start() {
@@ -174,8 +187,10 @@ void RangeRepair::take_survey(std::shared_ptr<Survey> survey) {
 
 // Of a train that cannot be rebuilt, the pieces that are left are still copied.
 void RangeRepair::drop_hopeless_errands() {
+  if (run() == nullptr) return;
+  std::map<std::uint32_t, ModuleSet> lost;  // By row. Those of two blocks may interleave.
   for (Errand& errand : errands_) {
-    const Verdict& verdict = ledger_[errand.row];
+    const Verdict& verdict = *errand.verdict;
     const Copies copies = survey_->copies_of(verdict);
     if (can_rebuild(verdict.present(), copies)) continue;
     ModuleSet modules;
@@ -185,17 +200,20 @@ void RangeRepair::drop_hopeless_errands() {
       gone_.insert(verdict.key(range_, part));
       if (part.kind == Part::Kind::module) modules.insert(part.index);
     }
-    if (!gone.empty()) hopeless_rows_.push_back(errand.row);
-    loss_.append(errand.row, modules);
+    for (const std::uint32_t row : gone.empty() ? Rows{} : saved_rows(*run(), verdict)) {
+      hopeless_rows_.push_back(row);
+      lost[row] = modules;
+    }
     errand.parts.erase(gone.begin(), gone.end());
   }
+  for (const auto& [row, modules] : lost) loss_.append(row, modules);
   std::erase_if(errands_, [](const Errand& errand) { return errand.parts.empty(); });
 }
 
 void RangeRepair::sort_pieces() {
   result_.unlisted = find_unlisted(*run(), ledger_, listing_);
   for (const PieceInfo& piece : listing_.pieces) {
-    if (fate_of(*run(), ledger_, piece.key) == Fate::listed) listed_.insert(piece.key);
+    if (fate_of(*run(), ledger_, piece) == Fate::listed) listed_.insert(piece.key);
   }
 }
 
@@ -234,19 +252,15 @@ void RangeRepair::plan_trains(const Piece& ledger) {
   if (keeps_leftovers_) is_settled_ = false;  // No other node has them in its share, to keep.
   if (!holds(ledger.info)) keep(ledger);
 
-  std::map<TrainId, std::vector<Part>> missing;
+  std::map<const Verdict*, std::vector<Part>> missing;
   for (const FileShare& file : share_ | std::views::values) {
     for (const PieceInfo& wanted : file.pieces) {
       if (wanted.key != ledger.info.key && !holds(wanted)) {
-        missing[wanted.key.train].push_back(wanted.key.part);
+        missing[run()->verdict_of(wanted.key, ledger_)].push_back(wanted.key.part);
       }
     }
   }
-  for (auto& [train, parts] : missing) {
-    const std::size_t row =
-        std::ranges::lower_bound(ledger_, train, {}, &Verdict::train) - ledger_.begin();
-    errands_.push_back({row, std::move(parts)});
-  }
+  for (auto& [verdict, parts] : missing) errands_.push_back({verdict, std::move(parts)});
   if (errands_.empty()) {
     filling_ = true;
     return resume();
@@ -307,7 +321,7 @@ void RangeRepair::take_over_leftovers() {
       continue;
     }
     for (const Verdict& verdict : ledger_) {
-      const auto asked = asker.request.trains.find(verdict.train);
+      const auto asked = asker.request.trains.find({verdict.train, verdict.attempt});
       if (!verdict.saved() || asked == asker.request.trains.end()) continue;
       // It asked before it knew of the freeing, for a row that it has no use for.
       if (asked->second.rows == IndexSet::first(IndexSet::kCapacity)) continue;
@@ -431,7 +445,7 @@ void RangeRepair::survey_returned_nodes() {
 
 void RangeRepair::gather(const Errand& errand) {
   ++gathering_;
-  const Verdict& verdict = ledger_[errand.row];
+  const Verdict& verdict = *errand.verdict;
   const std::uint64_t bytes = errand.parts.size() * std::ranges::max(verdict.pieces).size;
   bytes_in_hand_ += bytes;
   context_.rebuilder.obtain(
@@ -695,7 +709,7 @@ std::optional<KeepRequest> RangeRepair::extras() const {
     const bool is_own = is_parity ? own_parity.contains(key) : share_.contains(file_of(key));
     if (key.part.kind == Part::Kind::ledger || is_own) continue;
     any = true;
-    KeepRequest::Parts& parts = request.trains[key.train];
+    KeepRequest::Parts& parts = request.trains[{key.train, key.attempt}];
     (is_parity ? parts.rows : parts.modules).insert(key.part.index);
     // No node keeps a row that the layout has no use for, so the rest of the train must be sound.
     if (is_parity && !placement_.is_freed() && !is_in_layout(key)) {
@@ -706,8 +720,8 @@ std::optional<KeepRequest> RangeRepair::extras() const {
 }
 
 bool RangeRepair::is_in_layout(const PieceKey& key) const {
-  const auto verdict = std::ranges::lower_bound(ledger_, key.train, {}, &Verdict::train);
-  return run() != nullptr && layout_in(*run(), placement_, *verdict).node_of(key.part);
+  const Verdict* verdict = run() == nullptr ? nullptr : run()->verdict_of(key, ledger_);
+  return verdict != nullptr && layout_in(*run(), placement_, *verdict).node_of(key.part);
 }
 
 // A file outside the share, unless all that it has must stay.

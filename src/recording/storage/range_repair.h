@@ -89,7 +89,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
 
  private:
   struct Errand {
-    std::size_t row = 0;  // Of the ledger.
+    const Verdict* verdict = nullptr;  // In `ledger_`.
     std::vector<Part> parts;
   };
 

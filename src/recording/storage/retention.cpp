@@ -17,8 +17,20 @@ constexpr Duration kWarnFor = 60s;
 
 // No node takes such a row over, but with a disk that comes back it may be just enough.
 bool is_spare_row_of_a_ruin(const Run& run, const Verdict& verdict, const PieceKey& key) {
-  return key.part.kind == Part::Kind::parity && !destroyed_modules(run, key.train).empty() &&
+  const auto is_ruined = [&](const BlockSpan& it) {
+    return !destroyed_modules(run, verdict.train + it.offset * run.step()).empty();
+  };
+  return key.part.kind == Part::Kind::parity && std::ranges::any_of(verdict.alike(), is_ruined) &&
          !layout_in(run, *run.placement(key.range.index), verdict).node_of(key.part);
+}
+
+bool are_all_complete(const Run& run, const LedgerBlock& ledger, TrainKey block) {
+  for (TrainId train = block.train; train <= run.last_of(block);) {
+    const Verdict* verdict = run.verdict_of(train, ledger);
+    if (verdict == nullptr || verdict->outcome != Outcome::complete) return false;
+    train = (verdict->trimmed.empty() ? run.last_of(*verdict) : train) + run.step();
+  }
+  return true;
 }
 
 }  // namespace
@@ -35,19 +47,25 @@ bool is_past_the_end(const Catalog& catalog, RangeKey range) {
          run->range_first(range.index) > *run->last;
 }
 
-Fate fate_of(const Run& run, const LedgerBlock& ledger, const PieceKey& key) {
+bool is_surely_closed(const Catalog& catalog, const PieceKey& key) {
+  const Run* run = catalog.find(key.range.run);
+  if (run == nullptr || !run->contains(key.train)) {
+    return catalog.is_closed({key.range.run, key.train});
+  }
+  return !run->first_open(key.train, run->cell_last(key.train));
+}
+
+Fate fate_of(const Run& run, const LedgerBlock& ledger, const PieceInfo& piece) {
+  const PieceKey& key = piece.key;
   if (!is_of_train(key.part)) return Fate::listed;
   if (key.attempt == kTrialAttempt) return Fate::superseded;
-  const auto verdict = std::ranges::lower_bound(ledger, key.train, {}, &Verdict::train);
-  if (verdict == ledger.end() || verdict->train != key.train || !verdict->saved()) {
-    return Fate::unlisted;
-  }
-  if (verdict->attempt == key.attempt && verdict->has({key.part})) {
-    return is_spare_row_of_a_ruin(run, *verdict, key) ? Fate::unlisted : Fate::listed;
+  if (const Verdict* own = run.verdict_of(key, ledger); own != nullptr && own->has({key.part})) {
+    return is_spare_row_of_a_ruin(run, *own, key) ? Fate::unlisted : Fate::listed;
   }
   // Another attempt may have the modules that a partial train lacks. After an outage, the verdict
   // may be a second one, and the first may have named this attempt.
-  const bool may_be_wanted = verdict->outcome == Outcome::partial || run.in_doubt_through;
+  const bool may_be_wanted =
+      run.in_doubt_through || !are_all_complete(run, ledger, {run.id, key.train, piece.block.count});
   return may_be_wanted ? Fate::unlisted : Fate::superseded;
 }
 
@@ -58,17 +76,22 @@ std::vector<PieceKey> Unlisted::in(FileKey file) const {
 
 Unlisted find_unlisted(const Run& run, const LedgerBlock& ledger, const ShelfListing& listing) {
   Unlisted found;
-  std::set<TrainId> trains;
+  std::set<TrainKey> blocks;
   std::size_t count = 0;
   for (const PieceInfo& piece : listing.pieces) {
-    if (fate_of(run, ledger, piece.key) != Fate::unlisted) continue;
+    if (fate_of(run, ledger, piece) != Fate::unlisted) continue;
     found.pieces[file_of(piece.key)].push_back(piece.key);
     found.bytes += piece.digest.size;
-    trains.insert(piece.key.train);
+    blocks.insert({run.id, piece.key.train, piece.block.count});
     ++count;
   }
   for (std::vector<PieceKey>& keys : found.pieces | std::views::values) std::ranges::sort(keys);
-  found.trains = trains.size();
+  TrainId counted{};  // Blocks may overlap.
+  for (const TrainKey block : blocks) {
+    const TrainId from = std::max(block.train, counted);
+    counted = std::max(counted, run.last_of(block) + run.step());
+    found.trains += (counted - from) / run.step();
+  }
   found.is_all = count == listing.pieces.size() && found.pieces.size() == listing.files.size();
   return found;
 }

@@ -19,13 +19,16 @@ bool is_deleted(const Catalog& catalog, RangeKey range);
 // Its run ends before it, so it will not be placed.
 bool is_past_the_end(const Catalog& catalog, RangeKey range);
 
+// Every train that the piece can have is decided. Its key does not say where its block ends.
+bool is_surely_closed(const Catalog& catalog, const PieceKey& key);
+
 enum class Fate : std::uint8_t {
   listed,      // The ledger or the catalog names it. It goes under keep promises, or if freed.
-  superseded,  // An attempt that nobody can have been told is saved, of a complete train.
+  superseded,  // An attempt that nobody can have been told is saved, of trains that are all complete.
   unlisted,    // It stays until its run is deleted.
 };
 // `ledger` is that of the piece's range, or empty if there is none.
-Fate fate_of(const Run& run, const LedgerBlock& ledger, const PieceKey& key);
+Fate fate_of(const Run& run, const LedgerBlock& ledger, const PieceInfo& piece);
 
 // The unlisted pieces that one node has of one range.
 struct Unlisted {

@@ -123,7 +123,7 @@ Room::Room(const Config& config, NodeId self)
     : for_others_(config.hall.keep_free_bytes.value_or(0)),
       for_indexes_(bytes_for_indexes(config)),
       only_for_closing_(bytes_kept_for_closing(config)),
-      largest_piece_(max_piece_bytes(config.detector.shape)) {
+      largest_piece_(max_piece_bytes(config.detector.shape) * config.hall.block_trains) {
   for (unsigned index = 0; index < config.hall.storage; ++index) {
     neighbours_ += same_host(config, self, storage_node(index)) ? 1 : 0;
   }

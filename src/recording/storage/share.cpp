@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/damage.h"
 #include "catalog/homes.h"
 
 namespace trainline {
@@ -62,9 +63,11 @@ Share share_of_trains(const Catalog& catalog, RangeKey range, const Placement& p
     const std::vector<Segment>& segments = homes[module];
     const auto own = std::ranges::find(segments, node, &Segment::node);
     if (own == segments.end()) continue;
-    const std::size_t end = own + 1 == segments.end() ? ledger.size() : own[1].first;
+    const std::uint32_t end = own + 1 == segments.end() ? UINT32_MAX : own[1].first;
     FileContents contents = contents_of(catalog, range.run, {}, module);
-    for (const Verdict& verdict : ledger | std::views::take(end) | std::views::drop(own->first)) {
+    for (const Verdict& verdict : ledger) {
+      const std::uint32_t row = row_of(run, verdict.train);
+      if (row < own->first || row >= end) continue;
       list_train(verdict, {range, module_part(module)}, contents);
     }
     contents.segment = own - segments.begin();

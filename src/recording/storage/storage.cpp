@@ -5,6 +5,7 @@
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
+#include "storage/retention.h"
 
 namespace trainline {
 namespace {
@@ -325,7 +326,7 @@ bool Storage::is_open_for(const PieceKey& key) {
   const CatalogCopy& copy = guard_.copy();
   const bool can_note_the_run =
       copy.has_start_of(key.range.run) || (copy.failure().empty() && !copy.is_ahead());
-  return can_note_the_run && !mirror_.catalog().is_closed({key.range.run, key.train});
+  return can_note_the_run && !is_surely_closed(mirror_.catalog(), key);
 }
 
 void Storage::take(NodeId builder, Piece piece) {
@@ -374,7 +375,7 @@ void Storage::take_import(NodeId client, Piece piece) {
 
 // The range's repair pass may have come and gone while the piece was on its way.
 void Storage::on_stored(const PieceKey& key) {
-  if (mirror_.catalog().is_closed({key.range.run, key.train})) reconciler_.suspect(key.range);
+  if (is_surely_closed(mirror_.catalog(), key)) reconciler_.suspect(key.range);
 }
 
 void Storage::doubt_disks() {

@@ -46,9 +46,7 @@ std::string_view IdWatch::doubt(const Run& run, TrainId train, WallTime handed_i
   constexpr std::string_view kStepped =
       "the detector's IDs have jumped, so it may be of another trigger";
   const Beat& beat = run.settings.beat;
-  const auto own = run.verdicts.find(train);
-  const WallTime trigger =
-      own != run.verdicts.end() ? trigger_time(run.settings, own->second) : beat.trigger_of(train);
+  const WallTime trigger = decided_time(run, train).value_or(beat.trigger_of(train));
   if (train <= run.newest_decided && handed_in + kMostEarly < trigger) {
     return kTooEarly;
   }

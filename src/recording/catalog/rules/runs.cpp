@@ -11,7 +11,7 @@ namespace trainline {
 
 namespace {
 
-constexpr std::uint32_t kMostTrainsInRange = 64 * kMostBlockTrains;
+constexpr std::uint32_t kMostTrainsInRange = 65 * kMostBlockTrains;
 constexpr std::size_t kMostRemembered = 1024;  // Deleted requests, and withdrawn ones.
 
 void remember(std::vector<std::uint64_t>& requests, std::uint64_t request) {

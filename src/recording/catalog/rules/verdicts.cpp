@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "catalog/catalog.h"
-#include "catalog/ledger_row.h"
 #include "catalog/margin.h"
 #include "catalog/phase_sums.h"
 #include "catalog/run_sums.h"
@@ -14,9 +13,6 @@
 namespace trainline {
 
 namespace {
-
-// The trains of a block wait for different times. So many samples stand for them.
-constexpr std::uint32_t kWaitSamples = 8;
 
 bool is_well_formed(const Verdict& verdict, unsigned modules) {
   if (!verdict.saved()) return verdict.pieces.empty() && verdict.out_of_step.empty();
@@ -51,19 +47,6 @@ void drop_results_of_older_tuning(const Run& run, Verdict& verdict) {
   }
 }
 
-void count_waits(Run& run, const Decide& command) {
-  const Verdict& verdict = command.verdict;
-  const std::uint32_t most = (verdict.trains() + kWaitSamples - 1) / kWaitSamples;
-  for (const auto [first, trains] : verdict.alike()) {
-    if (!verdict.block.gaps.empty() && !row_of(verdict, first, run.step()).saved()) continue;
-    for (std::uint32_t done = 0; done < trains; done += most) {
-      const WallTime triggered = trigger_time(run.settings, verdict, first + done);
-      count(run.phases, waits_of(command.times, triggered, verdict.decided_at),
-            std::min(most, trains - done));
-    }
-  }
-}
-
 }  // namespace
 
 bool Catalog::execute(Decide& command) {
@@ -88,7 +71,9 @@ bool Catalog::execute(Decide& command) {
   run->undecided = run->first_open(run->undecided, run->newest_decided)
                        .value_or(run->newest_decided + run->step());
   follow_verdict(*run, verdict);
-  if (command.times.began != WallTime{}) count_waits(*run, command);
+  for (const auto& [waits, trains] : sample_waits(*run, command, verdict.decided_at)) {
+    count(run->phases, waits, trains);
+  }
   close_what_is_decided(*run, first);
   return true;
 }

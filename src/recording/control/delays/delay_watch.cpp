@@ -71,7 +71,7 @@ void DelayWatch::on_saved(const TrainTimes& times, const TrainWaits& waits) {
 // A builder that needs longer than it has until its next turn cannot keep up, which is no excuse.
 Duration DelayWatch::intake_time(const TrainTimes& times) const {
   return std::min(usual_intake_time_.value_or(times.least > 0ns ? times.least : times.transfer),
-                  config_.detector.beat.period * config_.hall.builders);
+                  config_.detector.beat.period * config_.hall.block_trains * config_.hall.builders);
 }
 
 // A train's frames may take its whole period to come. It needs the intake time to enter its

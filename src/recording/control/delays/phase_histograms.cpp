@@ -9,11 +9,11 @@
 
 namespace trainline {
 
-void PhaseHistograms::add(const TrainWaits& waits) {
+void PhaseHistograms::add(const TrainWaits& waits, std::uint32_t trains) {
   for (unsigned phase = 0; phase < kTrainPhases; ++phase) {
     const Duration time = waits[phase].time;
-    ++histograms_[phase].counts[std::ranges::lower_bound(kBounds, time) - kBounds.begin()];
-    histograms_[phase].sum_s += to_seconds(time);
+    histograms_[phase].counts[std::ranges::lower_bound(kBounds, time) - kBounds.begin()] += trains;
+    histograms_[phase].sum_s += to_seconds(time) * trains;
   }
 }
 

@@ -12,7 +12,7 @@ namespace trainline {
 // The phases of all trains since the node started, for its metrics.
 class PhaseHistograms {
  public:
-  void add(const TrainWaits& waits);
+  void add(const TrainWaits& waits, std::uint32_t trains);
   // In the form that drivers/metrics/exposition.h asks for.
   [[nodiscard]] nlohmann::json json() const;
 

@@ -46,7 +46,7 @@ double recent_piece_size(const Run& run) {
   for (const Verdict& verdict : recent_verdicts(run)) {
     if (!verdict.saved()) continue;
     bytes += static_cast<double>(stored_bytes(verdict));
-    pieces += run.settings.shape.modules;
+    pieces += 1.0 * run.settings.shape.modules * verdict.trains();
   }
   return bytes / std::max(pieces, 1.0);
 }

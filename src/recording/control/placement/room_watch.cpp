@@ -94,7 +94,9 @@ bool lacks_room_for_moves(const Config& config, const Catalog& catalog, const Ha
     if (!verdict.saved()) continue;
     const Layout landed = landed_layout(run.settings, verdict);
     for (const auto& [part, node] : layout_in(run, trial, verdict).parts(verdict.present())) {
-      if (landed.node_of(part) != node && left[node]-- == 0) return true;
+      if (landed.node_of(part) == node) continue;
+      if (left[node] < verdict.trains()) return true;
+      left[node] -= verdict.trains();
     }
   }
   return false;

@@ -7,6 +7,7 @@
 #include "catalog/constants_coverage.h"
 #include "catalog/dark_runs.h"
 #include "catalog/margin.h"
+#include "config/file_length.h"
 #include "config/roster.h"
 #include "control/placement/room_forecast.h"
 #include "control/runs/beam.h"
@@ -135,8 +136,12 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
                        .protection = protection_for_new_runs(config, catalog)};
   settings.audited_per_million = request.audited_per_million;
   settings.tracks = static_cast<std::uint8_t>(request.sources.size());
-  if (config.hall.block_trains > 1 && !request.dark)
+  if (config.hall.block_trains > 1 && request.dark) {
+    settings.trains_per_file = std::min(settings.trains_per_file, kMostTrainsPerFile);
+  } else if (config.hall.block_trains > 1) {
     settings.block_trains = config.hall.block_trains;
+    settings.trains_per_file = in_whole_blocks(settings.trains_per_file, settings.block_trains);
+  }
   if (request.dark) {
     settings.dark_run = dark_to_renew(catalog, settings.shape);
     return settings;

@@ -19,7 +19,8 @@ Verdict given_up(const Verdict& saved, RunId dark) {
       .detail = fmt::format("too few copies of dark run {}'s constants were in reach", raw(dark)),
       .triggered_at = saved.triggered_at,
       .time_quality = saved.time_quality,
-      .more_on = saved.layout.nodes()};
+      .more_on = saved.layout.nodes(),
+ .block = {saved.block.count, saved.block.trains}};
 }
 
 }  // namespace
@@ -34,7 +35,7 @@ void ConstantsGate::screen(std::vector<Command>& commands) {
         decide != nullptr && decide->verdict.saved() ? catalog_.find(decide->run) : nullptr;
     if (run != nullptr && last.first != run->id) last = {run->id, passage_of(*run)};
     if (run != nullptr && last.second != Passage::free) {
-      if (last.second == Passage::barred || !run->gives_up_on(decide->verdict.train)) continue;
+      if (last.second == Passage::barred || !run->gives_up_on(run->last_of(decide->verdict))) continue;
       decide->verdict = given_up(decide->verdict, run->settings.dark_run);
     }
     passed.push_back(std::move(command));

@@ -15,7 +15,8 @@ namespace trainline {
 namespace {
 
 constexpr Duration kLongestReadout = 15s;  // A front-end with a slow clock is not waited for more.
-constexpr std::size_t kMostOrphans = 10'000;  // In one sweep of one run.
+constexpr std::size_t kMostOrphans = 10'000;  // In one sweep of one run,
+constexpr std::size_t kMostCells = 64;  // or so many cells if those have more.
 
 // What a front-end says became of its module of the train. A later span overrules an earlier one.
 Reason reason_in(const Report& report, TrainId train) {
@@ -101,11 +102,11 @@ std::vector<Orphan> Orphans::find(const Run& run) const {
   const Reason unreported =
       view_.up(Role::frontend).empty() ? Reason::frontend_silent : Reason::not_read_out;
   std::map<TrainId, Reason> orphans;
-  for (TrainId train = run.undecided; train <= newest && orphans.size() < kMostOrphans;
-       train = train + run.step()) {
-    if (run.has_verdict(train)) continue;
-    const bool in_the_dark = beat.trigger_of(train) < now - longest_uptime;
-    orphans[train] = in_the_dark ? Reason::hall_down : unreported;
+  const std::size_t most = std::max(kMostOrphans, kMostCells * run.settings.cell_trains());
+  for (auto train = run.first_open(run.undecided, newest); train && orphans.size() < most;
+       train = run.first_open(*train + run.step(), newest)) {
+    const bool in_the_dark = beat.trigger_of(*train) < now - longest_uptime;
+    orphans.emplace_hint(orphans.end(), *train, in_the_dark ? Reason::hall_down : unreported);
   }
   // Each builder in turn would wait for room for the whole patience, so the limit is applied here.
   const bool full = is_storage_full(view_, run.settings);
@@ -151,11 +152,11 @@ Reason Orphans::why_missing(const Run& run, TrainId train, NodeId frontend) cons
   return Reason::frontend_silent;
 }
 
-void Orphans::explain_partial(const Run& run, Verdict& verdict) const {
+void Orphans::explain_partial(const Run& run, TrainId orphan, Verdict& verdict) const {
   const ModuleSet missing = ModuleSet::first(verdict.pieces.size()) - verdict.present();
   ModuleCauses causes;
   for (const unsigned module : missing.members()) {
-    causes.add(module, why_missing(run, verdict.train, frontend_node(module)));
+    causes.add(module, why_missing(run, orphan, frontend_node(module)));
   }
   for (const auto& [module, header] : verdict.out_of_step) causes.add(module, Reason::out_of_step);
   verdict.reason = causes.reason();

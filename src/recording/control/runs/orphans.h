@@ -24,7 +24,7 @@ class Orphans {
   // Oldest first.
   [[nodiscard]] std::vector<Orphan> find(const Run& run) const;
   // These two complete a verdict with what the front-ends say.
-  void explain_partial(const Run& run, Verdict& verdict) const;
+  void explain_partial(const Run& run, TrainId orphan, Verdict& verdict) const;
   void explain_lost(const Run& run, Verdict& lost) const;
 
  private:

@@ -26,19 +26,25 @@ void count_silence(Readings& readings, const std::string& device, std::uint64_t 
   found->trains = std::max(found->trains, trains);
 }
 
+// A range has whole cells. If it cannot have even one, its blocks get shorter.
+void shorten_ranges_to(std::uint64_t trains, RunSettings& settings) {
+  const auto most =
+      static_cast<std::uint32_t>(std::clamp<std::uint64_t>(trains, 1, settings.trains_per_file));
+  settings.block_trains = std::min(settings.block_trains, most);
+  settings.trains_per_file = most - most % settings.cell_trains();
+}
+
 }  // namespace
 
 void make_room_for(std::size_t bytes_per_train, RunSettings& settings) {
-  const std::size_t fit = most_trains_in_range(bytes_per_train, settings.beat.period);
-  if (fit < settings.trains_per_file) settings.trains_per_file = static_cast<std::uint32_t>(fit);
+  shorten_ranges_to(most_trains_in_range(bytes_per_train, settings.beat.period), settings);
 }
 
 void make_room_for(const std::vector<SourceSpec>& sources, RunSettings& settings) {
   for (const SourceSpec& source : sources) {
     const std::uint64_t lists = std::ranges::count_if(source.arrays, &ArraySpec::varies);
     if (lists == 0) continue;
-    const std::uint64_t fit = kMostListsInFile / lists * trains_per_due(settings, source);
-    settings.trains_per_file = std::clamp<std::uint64_t>(fit, 1, settings.trains_per_file);
+    shorten_ranges_to(kMostListsInFile / lists * trains_per_due(settings, source), settings);
   }
 }
 

@@ -24,11 +24,13 @@ constexpr Duration kWarnFor = 1min;
 // A beat that has the very times of these trains, as far as they have verdicts.
 Beat times_of(const Run& run, TrainId first, TrainId last) {
   Beat beat{run.settings.beat.period, {}, run.settings.beat.step};
-  for (auto it = run.verdicts.lower_bound(first);
-       run.settings.has_own_ids() && it != run.verdicts.end() && it->first <= last; ++it) {
+  for (TrainId train = run.train_from(first);
+       run.settings.has_own_ids() && train <= std::min(last, run.newest_decided);
+       train = train + run.step()) {
+    const std::optional<WallTime> time = decided_time(run, train);
     // A beat's times never fall, but measured ones can, by a little.
     const WallTime before = beat.anchors.empty() ? WallTime{} : beat.anchors.back().time;
-    beat.anchors.push_back({it->first, std::max(before, trigger_time(run.settings, it->second))});
+    if (time) beat.anchors.push_back({train, std::max(before, *time)});
   }
   return beat.anchors.empty() ? run.settings.beat : beat;
 }

@@ -5,9 +5,12 @@
 #include <algorithm>
 #include <functional>
 #include <ranges>
+#include <tuple>
+#include <utility>
 
 #include "catalog/tracks.h"
 #include "control/log/quorum.h"
+#include "control/runs/lost_blocks.h"
 #include "control/runs/storage_word.h"
 #include "protocol/survey/adoption.h"
 
@@ -37,26 +40,35 @@ StorageSet seen_with_own_folder(const HallView& view, StorageSet nodes) {
 
 // With copies, of the attempt that has most. Builders that keep trying add some, but get no
 // further.
-std::size_t count_pieces(const Survey& survey, TrainId train) {
+std::size_t count_pieces(const Run& run, const Survey& survey, TrainId train) {
   std::map<AttemptId, std::size_t> counts;
   std::size_t most = 0;
-  for (auto it = survey.pieces.lower_bound({survey.range, train, {}, {}});
-       it != survey.pieces.end() && it->first.train == train; ++it) {
-    most = std::max(most, counts[it->first.attempt] += it->second.nodes.size());
+  for (const Holding* it : pieces_with(run, survey, train)) {
+    most = std::max(most, counts[it->info.key.attempt] += it->nodes.size());
   }
   return most;
 }
 
 // Those with a piece of the train that the verdict does not list.
-StorageSet nodes_with_more(const Survey& survey, const Verdict& verdict) {
+StorageSet nodes_with_more(const Run& run, const Survey& survey, TrainId train,
+                           const Verdict& verdict) {
   StorageSet nodes;
-  for (auto it = survey.pieces.lower_bound({survey.range, verdict.train, {}, {}});
-       it != survey.pieces.end() && it->first.train == verdict.train; ++it) {
-    const PieceKey& key = it->first;
+  for (const Holding* it : pieces_with(run, survey, train)) {
+    const PieceKey& key = it->info.key;
     const bool is_listed = key.attempt == verdict.attempt && verdict.has({key.part});
-    if (!is_listed && key.attempt != kTrialAttempt) nodes = nodes | it->second.nodes;
+    if (!is_listed && key.attempt != kTrialAttempt) nodes = nodes | it->nodes;
   }
   return nodes;
+}
+
+// How many modules the trains of a saved verdict lack, on average.
+double incompleteness(const Verdict& verdict) {
+  const ModuleSet present = verdict.present();
+  double lacking = static_cast<double>(verdict.pieces.size() - present.size());
+  for (const BlockGap& gap : verdict.block.gaps) {
+    lacking += 1.0 * (gap.modules & present).size() * gap.trains.count / verdict.trains();
+  }
+  return lacking;
 }
 
 }  // namespace
@@ -216,22 +228,85 @@ void Sweeper::decide(const Survey& survey, const std::vector<Orphan>& orphans) {
   if (run == nullptr) return;
   const StorageSet heard =
       (speakers_for(view_, *run, orphans.front().train) & survey.answered) - survey.failed;
-  std::vector<Command> commands;
-  for (const Orphan& orphan : orphans) {
-    if (auto command = decide(*run, survey, heard, orphan)) commands.push_back(std::move(*command));
+  std::vector<std::pair<TrainId, Verdict>> adopted;  // By the orphan for which it is the best.
+  std::vector<Verdict> lost;
+  std::set<TrainId> settled;
+  for (std::span<const Orphan> rest = orphans; !rest.empty();) {
+    const std::span<const Orphan> alike = rest.first(count_alike(*run, survey, rest));
+    rest = rest.subspan(alike.size());
+    const std::optional<Verdict> verdict = decide(*run, survey, heard, alike.front());
+    if (!verdict) continue;
+    if (verdict->saved()) adopted.emplace_back(alike.front().train, *verdict);
+    for (const Orphan& orphan : alike) {
+      settled.insert(settled.end(), orphan.train);
+      if (verdict->saved()) continue;
+      Verdict own = *verdict;
+      own.train = orphan.train;
+      if (!is_track(run->id)) orphans_.explain_lost(*run, own);
+      add_lost(*run, std::move(own), lost);
+    }
   }
+
+  // Where blocks overlap, the first verdict counts.
+  std::ranges::stable_sort(adopted, {}, [&](const auto& it) {
+    return std::pair(run->cell_of(it.first), incompleteness(it.second));
+  });
+  std::vector<Command> commands;
+  std::set<AttemptId> proposed;
+  for (auto& [orphan, verdict] : adopted) {
+    if (verdict.block.count == 0 ||
+        (may_adopt(*run, verdict, orphan, settled) && proposed.insert(verdict.attempt).second)) {
+      commands.emplace_back(Decide{run->id, std::move(verdict)});
+    }
+  }
+  for (Verdict& verdict : lost) commands.emplace_back(Decide{run->id, std::move(verdict)});
+  std::ranges::stable_sort(commands, {}, [&](const Command& it) {
+    return run->cell_of(std::get<Decide>(it).verdict.train);
+  });
   gate_.screen(commands);
   keeper_.propose(std::move(commands));
 }
 
-std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, StorageSet heard,
+std::size_t Sweeper::count_alike(const Run& run, const Survey& survey,
+                                 std::span<const Orphan> orphans) const {
+  const auto standing_of = [&](const Orphan& it) {
+    const TrainKey train{run.id, it.train};
+    return std::tuple(it.reason, seen_.contains(train) ? std::optional(orphaned_.at(train)) : std::nullopt,
+                      it.train <= run.in_doubt_through, run.gives_up_on(it.train));
+  };
+  const TrainId last = last_with_same_pieces(run, survey, orphans.front().train);
+  const auto standing = standing_of(orphans.front());
+  std::size_t count = 1;
+  while (count < orphans.size() && orphans[count].train <= last &&
+         standing_of(orphans[count]) == standing) {
+    ++count;
+  }
+  return count;
+}
+
+// An attempt decides all of its open trains, and a better one may be on its way for some of them.
+// Those that are no orphans may never become any, as when the detector has stopped.
+bool Sweeper::may_adopt(const Run& run, const Verdict& verdict, TrainId orphan,
+                        const std::set<TrainId>& settled) const {
+  const bool has_waited = host_.now() - orphaned_.at({run.id, orphan}) > config_.recovery.patience;
+  const TrainId last = run.last_of(verdict);
+  for (auto train = run.first_open(verdict.train, last); train;
+       train = run.first_open(*train + run.step(), last)) {
+    if (!settled.contains(*train) && (orphaned_.contains({run.id, *train}) || !has_waited)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+std::optional<Verdict> Sweeper::decide(const Run& run, const Survey& survey, StorageSet heard,
                                        const Orphan& orphan) {
   if (!seen_.contains({run.id, orphan.train})) return {};  // Someone has it now.
   const bool gives_up = run.gives_up_on(orphan.train);
   const StorageSet all = nodes_to_hear(config_, keeper_.catalog(), run, orphan.train);
   const bool has_proof = can_do_without(keeper_.catalog(), run, all - heard);
   const bool may_have_been_saved = is_in_doubt(run, orphan) && has_proof;
-  note_progress(survey, orphan.train);
+  note_progress(run, survey, orphan.train);
   // A train that cannot reach its aim in time is still saved, if it meets the floor.
   const StorageSet takers = is_salvage_overdue({run.id, orphan.train})
                                 ? StorageSet{}
@@ -245,7 +320,7 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
     const bool was_interrupted =
         orphan.reason == Reason::hall_down && is_unfinished(survey, *adoption.safe);
     adoption.safe->reason = is_unproven ? Reason::given_up : Reason::hall_down;
-    if (!is_unproven && !was_interrupted) orphans_.explain_partial(run, *adoption.safe);
+    if (!is_unproven && !was_interrupted) orphans_.explain_partial(run, orphan.train, *adoption.safe);
   }
   // What an earlier survey found is not gone because a node could not list it this time.
   if (const auto so_far = salvaging_.find({run.id, orphan.train});
@@ -265,22 +340,21 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
     return {};
   }
   if (adoption.readable) {
-    salvage(run, survey, *adoption.readable);
+    salvage(run, survey, orphan.train, *adoption.readable);
     if (!gives_up || !is_salvage_overdue({run.id, orphan.train})) return {};
   }
   if (is_unproven && !gives_up) return {};
 
-  Verdict lost{.train = orphan.train,
+  const Verdict lost{.train = orphan.train,
                .outcome = Outcome::lost,
                .reason = is_unproven ? Reason::given_up : orphan.reason};
-  if (!is_track(run.id)) orphans_.explain_lost(run, lost);
   Verdict verdict = adoption.safe.value_or(lost);
   if (is_track(run.id)) take_time(*keeper_.catalog().find(main_of(run.id)), verdict);
   if (verdict.outcome != Outcome::complete) {
-    verdict.more_on = nodes_with_more(survey, verdict);
+    verdict.more_on = nodes_with_more(run, survey, orphan.train, verdict);
     verdict.maybe_more_on = unheard | (all & survey.failed);
   }
-  return Decide{run.id, std::move(verdict)};
+  return verdict;
 }
 
 // Such a node may have the modules that the others lack, or the ledger of freed trains.
@@ -293,10 +367,10 @@ bool Sweeper::awaits_any_of(StorageSet late, TrainKey train) const {
 }
 
 // Has storage add the pieces that the train lacks.
-void Sweeper::salvage(const Run& run, const Survey& survey, const Verdict& verdict) {
+void Sweeper::salvage(const Run& run, const Survey& survey, TrainId orphan, const Verdict& verdict) {
   const Salvaging fresh{host_.now() + config_.recovery.patience,
-                        count_pieces(survey, verdict.train), host_.now()};
-  Salvaging& so_far = salvaging_.try_emplace({run.id, verdict.train}, fresh).first->second;
+                        count_pieces(run, survey, orphan), host_.now()};
+  Salvaging& so_far = salvaging_.try_emplace({run.id, orphan}, fresh).first->second;
   if (verdict.present().size() >= so_far.modules) so_far.read_at = host_.now();
   so_far.modules = std::max(so_far.modules, verdict.present().size());
   const RunSettings rule = keeper_.catalog().rule_for(run.settings);
@@ -310,11 +384,11 @@ void Sweeper::salvage(const Run& run, const Survey& survey, const Verdict& verdi
   }
 }
 
-void Sweeper::note_progress(const Survey& survey, TrainId train) {
+void Sweeper::note_progress(const Run& run, const Survey& survey, TrainId train) {
   const auto found = salvaging_.find({survey.range.run, train});
   if (found == salvaging_.end()) return;
   Salvaging& so_far = found->second;
-  const std::size_t pieces = count_pieces(survey, train);
+  const std::size_t pieces = count_pieces(run, survey, train);
   const bool has_advanced = pieces > so_far.pieces && so_far.without_room.empty();
   so_far.pieces = std::max(so_far.pieces, pieces);
   const StorageSet roomy = view_.working_storage() - view_.full_storage();

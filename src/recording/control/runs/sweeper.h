@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -53,7 +54,7 @@ class Sweeper {
     Instant read_at{};  // When a survey last showed that many modules.
   };
 
-  void note_progress(const Survey& survey, TrainId train);
+  void note_progress(const Run& run, const Survey& survey, TrainId train);
   void prolong_salvage();
   void note_waits();
   [[nodiscard]] std::optional<std::string> wait_for_storage(const Run& run) const;
@@ -65,10 +66,16 @@ class Sweeper {
   [[nodiscard]] std::optional<TrainId> earlier_end(const Run& run,
                                                    const std::vector<Orphan>& orphans) const;
   void decide(const Survey& survey, const std::vector<Orphan>& orphans);
-  [[nodiscard]] std::optional<Command> decide(const Run& run, const Survey& survey,
+  // How many of them, from the first on, share their fate.
+  [[nodiscard]] std::size_t count_alike(const Run& run, const Survey& survey,
+                                        std::span<const Orphan> orphans) const;
+  // The attempt to adopt, or the train's loss without what the front-ends say of it.
+  [[nodiscard]] std::optional<Verdict> decide(const Run& run, const Survey& survey,
                                               StorageSet heard, const Orphan& orphan);
+  [[nodiscard]] bool may_adopt(const Run& run, const Verdict& verdict, TrainId orphan,
+                               const std::set<TrainId>& settled) const;
   [[nodiscard]] bool awaits_any_of(StorageSet late, TrainKey train) const;
-  void salvage(const Run& run, const Survey& survey, const Verdict& verdict);
+  void salvage(const Run& run, const Survey& survey, TrainId orphan, const Verdict& verdict);
   [[nodiscard]] bool is_salvage_overdue(TrainKey train) const;
 
   Host& host_;

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <utility>
 
+#include "catalog/ledger_row.h"
 #include "protocol/observers_group.h"
 
 namespace trainline {
@@ -54,7 +55,14 @@ void StreamDealer::on_unlinked(NodeId peer) {
 void StreamDealer::on_command(const Command& command) {
   const auto* decide = std::get_if<Decide>(&command);
   if (decide == nullptr || is_track(decide->run) || !decide->verdict.saved()) return;
-  recent_[{decide->run, decide->verdict.train}] = {decide->verdict, host_.now()};
+  const Verdict& verdict = decide->verdict;
+  const std::uint64_t step = catalog_.find(decide->run)->step();
+  std::vector<BlockSpan> worth = verdict.alike();
+  std::erase_if(worth, [&](BlockSpan it) { return row_of(verdict, it.offset, step).good().empty(); });
+  if (!worth.empty()) {
+    const TrainId first = verdict.train + worth.front().offset * step;
+    recent_[{decide->run, first}] = {verdict, host_.now(), std::move(worth)};
+  }
   if (coordinates_ && !groups_.empty()) host_.tick_within(0s);
 }
 

@@ -14,6 +14,16 @@ using Step = StreamWish::Step;
 constexpr std::size_t kMostOpenTrains = 4096;
 constexpr unsigned kMostStepsAtOnce = 10'000;
 
+// A hand's key counts the trains of its block that are worth taking. Other keys have no count.
+TrainKey first_of(const GroupState::Hand& hand) { return {hand.train.run, hand.train.train}; }
+std::uint32_t trains_in(const GroupState::Hand& hand) { return std::max(hand.train.count, 1U); }
+
+std::uint32_t count_of(const RecentVerdict& recent) {
+  std::uint32_t trains = 0;
+  for (const BlockSpan& span : recent.worth) trains += span.count;
+  return recent.verdict.block.count == 0 ? 0 : trains;
+}
+
 }  // namespace
 
 void StreamGroup::note(std::uint32_t id, const StreamWish& wish) {
@@ -117,18 +127,18 @@ void StreamGroup::review_hands() {
         stays = !is_meant || wish.step != Step::failing;
         if (!stays) take_back(hand);
       } else if (is_meant && wish.step == Step::taking) {
-        std::erase(state_.open, hand.train);
+        std::erase(state_.open, first_of(hand));
         hand.taken = true;
         hand.skipped = std::exchange(state_.untold, 0);
-        ++state_.taken;
+        state_.taken += trains_in(hand);
         ++state_.changes;
       } else if (is_meant && wish.step == Step::failing) {
-        std::erase(state_.open, hand.train);
-        count_skip();
+        std::erase(state_.open, first_of(hand));
+        count_skip(trains_in(hand));
         stays = false;
       } else {
         // A worker that has the verdict may keep the train until its program comes for it.
-        stays = is_awake(worker->second) && (is_meant || recent_.contains(hand.train));
+        stays = is_awake(worker->second) && (is_meant || recent_.contains(first_of(hand)));
       }
     }
     if (!stays) ++state_.changes;
@@ -138,23 +148,23 @@ void StreamGroup::review_hands() {
 
 void StreamGroup::note_confirmation(GroupState::Hand& hand, bool is_silent) {
   if (std::exchange(hand.unconfirmed, is_silent) == is_silent) return;
-  is_silent ? ++state_.unconfirmed : --state_.unconfirmed;
+  is_silent ? state_.unconfirmed += trains_in(hand) : state_.unconfirmed -= trains_in(hand);
   ++state_.changes;
 }
 
 // Its worker is leaving, and has not used the train.
 void StreamGroup::take_back(const GroupState::Hand& hand) {
-  state_.open.insert(state_.open.begin(), hand.train);
+  state_.open.insert(state_.open.begin(), first_of(hand));
   state_.untold += hand.skipped;
-  --state_.taken;
-  if (hand.unconfirmed) --state_.unconfirmed;
+  state_.taken -= trains_in(hand);
+  if (hand.unconfirmed) state_.unconfirmed -= trains_in(hand);
 }
 
 // Trains become open only as workers want them, so a backlog takes no room in the state.
 void StreamGroup::review_trains() {
   const auto is_in_hand = [&](TrainKey train) {
     return std::ranges::any_of(state_.hands | std::views::values,
-                               [&](const auto& hand) { return hand.train == train; });
+                               [&](const auto& hand) { return first_of(hand) == train; });
   };
   // Another dealer has seen such a run begin. It has not been deleted: this catalog is behind.
   const auto is_unheard_of = [&](RunId id) { return id > catalog_.newest_run(); };
@@ -205,24 +215,39 @@ bool StreamGroup::settle_at_once(TrainKey train, const Run& run) {
   if (!run.contains(train.train)) return true;  // A stop has cut it off.
   if (!run.has_verdict(train.train)) return false;
   const auto saved = recent_.find(train);
-  if (saved != recent_.end() && !saved->second.verdict.good().empty() &&
-      host_.now() - saved->second.came <= max_lag())
-    return false;
-  count_skip();
+  if (saved == recent_.end()) {
+    if (!goes_with_an_earlier(train.train, run)) count_skip();
+    return true;
+  }
+  if (host_.now() - saved->second.came <= max_lag()) return false;
+  count_skip(std::max(count_of(saved->second), 1U));
   return true;
+}
+
+bool StreamGroup::goes_with_an_earlier(TrainId train, const Run& run) const {
+  const TrainKey oldest{run.id, run.cell_first(train)};
+  for (auto it = recent_.lower_bound({run.id, train});
+       it != recent_.begin() && (--it)->first >= oldest;) {
+    const std::uint32_t offset = run.offset_in(it->second.verdict, train);
+    if (std::ranges::any_of(it->second.worth, [&](BlockSpan span) { return span.contains(offset); })) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // To the worker that has waited longest.
 void StreamGroup::hand_out(TrainKey train, const Run& run) {
   if (!recent_.contains(train)) return;
-  const WallTime triggered = trigger_time(run.settings, recent_.at(train).verdict);
+  const RecentVerdict& recent = recent_.at(train);
+  const WallTime triggered = trigger_time(run.settings, recent.verdict, recent.worth.front().offset);
   auto chosen = workers_.end();
   for (auto it = workers_.begin(); it != workers_.end(); ++it) {
     if (!is_waiting(it->first, it->second) || it->second.joined > triggered) continue;
     if (chosen == workers_.end() || it->second.asked < chosen->second.asked) chosen = it;
   }
   if (chosen == workers_.end()) return;
-  state_.hands[chosen->first] = {chosen->second.wish.turn, train};
+  state_.hands[chosen->first] = {chosen->second.wish.turn, {train.run, train.train, count_of(recent)}};
   ++state_.changes;
 }
 
@@ -250,8 +275,8 @@ void StreamGroup::tell_workers(bool all) {
       deal.state = state_;
       const auto hand = state_.hands.find(id);
       if (hand != state_.hands.end() && !hand->second.taken &&
-          recent_.contains(hand->second.train)) {
-        deal.verdict = recent_.at(hand->second.train).verdict;
+          recent_.contains(first_of(hand->second))) {
+        deal.verdict = recent_.at(first_of(hand->second)).verdict;
       }
     }
     host_.send({Role::client, id}, deal);

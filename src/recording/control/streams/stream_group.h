@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "catalog/catalog.h"
 #include "protocol/node.h"
@@ -11,8 +12,9 @@ namespace trainline {
 struct RecentVerdict {
   Verdict verdict;
   Instant came;
+  std::vector<BlockSpan> worth;  // Its trains that have a module in step. It is dealt as a whole.
 };
-using RecentVerdicts = std::map<TrainKey, RecentVerdict>;
+using RecentVerdicts = std::map<TrainKey, RecentVerdict>;  // By the first of those, with no count.
 
 // One group of workers, as a control node sees it. As their dealer, it settles each train of each
 // run once: a worker takes it, or it counts as skipped. A taken train has reached its worker's
@@ -51,6 +53,7 @@ class StreamGroup {
   void review_trains();
   // False if the train has to wait, for its verdict or for a worker.
   bool settle_at_once(TrainKey train, const Run& run);
+  [[nodiscard]] bool goes_with_an_earlier(TrainId train, const Run& run) const;
   void hand_out(TrainKey train, const Run& run);
   [[nodiscard]] bool is_waiting(std::uint32_t id, const Worker& worker) const;
   [[nodiscard]] bool anyone_waits() const;

@@ -27,8 +27,8 @@ constexpr double kWeightOfThePast = 0.25;
 
 std::uint64_t stints_in_range(const RunSettings& run) {
   const std::uint64_t shortest =
-      std::max<std::uint64_t>(kWorthAFile, kShortestStint / run.beat.period);
-  return std::clamp<std::uint64_t>(run.trains_per_file / shortest, 1, kMostStints);
+      std::max<std::uint64_t>(kWorthAFile, kShortestStint / run.beat.period / run.cell_trains());
+  return std::clamp<std::uint64_t>(run.cells_per_file() / shortest, 1, kMostStints);
 }
 
 // The least strain with which the nodes take a train between them, each by its speed.
@@ -269,10 +269,11 @@ std::optional<Turns> Turns::instead_of(const StorageTable& whole, const RunSetti
 
 TrainId Turns::next_stint(const Run& run, TrainId after) {
   const std::uint64_t stints = stints_in_range(run.settings);
-  const std::uint64_t trains = run.settings.trains_per_file;
-  const std::uint64_t next = run.trains_before(after + 1);
-  const std::uint64_t stint = (next % trains * stints + trains - 1) / trains;
-  return run.train_number(next - next % trains + stint * trains / stints);
+  const std::uint64_t cells = run.settings.cells_per_file();
+  const std::uint64_t cell = run.settings.cell_trains();
+  const std::uint64_t next = (run.trains_before(after + 1) + cell - 1) / cell;
+  const std::uint64_t stint = (next % cells * stints + cells - 1) / cells;
+  return run.train_number((next - next % cells + stint * cells / stints) * cell);
 }
 
 std::vector<StorageTable> Turns::plan(const Run& run, Trains trains) const {

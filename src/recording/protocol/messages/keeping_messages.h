@@ -16,6 +16,11 @@ namespace trainline {
 // From a storage node that would delete pieces, to each node of the range's placement
 // (storage/handover.h).
 struct KeepRequest {
+  struct Attempt {
+    TrainId train{};
+    AttemptId id{};
+    auto operator<=>(const Attempt&) const = default;
+  };
   struct Parts {
     ModuleSet modules;  // Their pieces, or in a range of constants, their constants.
     IndexSet rows;      // Of parity.
@@ -26,14 +31,14 @@ struct KeepRequest {
   RunUid run{};
   std::uint32_t version = 0;  // Of the placement.
   Epoch epoch{};              // Likewise.
-  std::map<TrainId, Parts> trains;
+  std::map<Attempt, Parts> trains;
   std::set<std::uint64_t> files;  // The identities of the sender's. None of them is a copy.
   std::set<std::uint64_t> flags;  // Beside those files (Shelf::raise_flags).
 
   // A ledger block is always included.
   [[nodiscard]] bool includes(const PieceKey& key) const {
     if (key.part.kind == Part::Kind::ledger) return true;
-    const auto found = trains.find(key.train);
+    const auto found = trains.find({key.train, key.attempt});
     if (found == trains.end()) return false;
     const auto& [modules, rows] = found->second;
     return (key.part.kind == Part::Kind::parity ? rows : modules).contains(key.part.index);

@@ -1,13 +1,20 @@
 #include "protocol/survey/adoption.h"
 
+#include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "catalog/trigger_time.h"
 #include "protocol/storage_pace.h"
+#include "protocol/survey/found_block.h"
 #include "protocol/survey/found_layout.h"
 
 namespace trainline {
 namespace {
+
+TrainId last_of(const Run& run, const PieceInfo& piece) {
+  return run.last_of(TrainKey{run.id, piece.key.train, piece.block.count});
+}
 
 // Keeps the bits that name the attempt's tuning.
 AttemptId attempt_beside(AttemptId attempt, std::uint64_t step) {
@@ -46,11 +53,13 @@ std::vector<Verdict> readable_attempts(const Run& run, const Survey& survey, Tra
   const unsigned modules = run.settings.shape.modules;
   std::map<AttemptId, Verdict> attempts;
   std::map<AttemptId, ModuleSet> covered;  // By parity.
-  for (auto it = survey.pieces.lower_bound({survey.range, train, {}, {}});
-       it != survey.pieces.end() && it->first.train == train; ++it) {
-    const PieceInfo& info = it->second.info;
+  std::map<AttemptId, std::vector<const TrainBlock*>> blocks;
+  for (const Holding* holding : pieces_with(run, survey, train)) {
+    const PieceInfo& info = holding->info;
     if (info.key.attempt == kTrialAttempt) continue;
+    blocks[info.key.attempt].push_back(&info.block);
     Verdict& verdict = attempts[info.key.attempt];
+    verdict.train = info.key.train;
     verdict.pieces.resize(modules);
     verdict.frames = info.frames;
     if (info.triggered_at != WallTime{}) {
@@ -71,13 +80,13 @@ std::vector<Verdict> readable_attempts(const Run& run, const Survey& survey, Tra
   for (auto& [attempt, verdict] : attempts) {
     const ModuleSet present = verdict.present();
     const bool complete = present.size() == modules;
-    verdict.train = train;
     verdict.attempt = attempt;
+    verdict.block = found_block(blocks.at(attempt));
     estimate_time(run, verdict);
     std::erase_if(verdict.out_of_step, [&](const auto& it) { return !present.contains(it.first); });
     verdict.reason = verdict.out_of_step.empty() ? Reason::none : Reason::out_of_step;
     if (!complete) verdict.reason = Reason::frontend_silent;
-    verdict.outcome = verdict.reason == Reason::none ? Outcome::complete : Outcome::partial;
+    verdict.outcome = verdict.reason == Reason::none && verdict.block.gaps.empty() ? Outcome::complete : Outcome::partial;
     const bool is_finished =
         complete || covered[attempt] == present || attempts.contains(original_of(verdict));
     if (present.empty() || !(is_finished || may_have_been_saved) || !run.is_in_tune(verdict) ||
@@ -92,6 +101,15 @@ std::vector<Verdict> readable_attempts(const Run& run, const Survey& survey, Tra
 
 unsigned modules_in(const std::optional<Verdict>& verdict) {
   return verdict ? verdict->present().size() : 0;
+}
+
+// How many modules have this train of the block, and then how many have a piece.
+std::pair<unsigned, unsigned> merit_of(const Run& run, const Verdict& verdict, TrainId train) {
+  ModuleSet whole = verdict.present();
+  for (const BlockGap& gap : verdict.block.gaps) {
+    if (gap.trains.contains(run.offset_in(verdict, train))) whole = whole - gap.modules;
+  }
+  return {whole.size(), verdict.present().size()};
 }
 
 Copies copies_on(StorageSet nodes, const Copies& copies) {
@@ -119,6 +137,26 @@ bool find_safe_layout(const RunSettings& rule, StorageSet working, const Copies&
 
 }  // namespace
 
+std::vector<const Holding*> pieces_with(const Run& run, const Survey& survey, TrainId train) {
+  std::vector<const Holding*> found;
+  for (auto it = survey.pieces.lower_bound({survey.range, run.cell_first(train), {}, {}});
+       it != survey.pieces.end() && it->first.train <= train; ++it) {
+    if (last_of(run, it->second.info) >= train) found.push_back(&it->second);
+  }
+  return found;
+}
+
+TrainId last_with_same_pieces(const Run& run, const Survey& survey, TrainId train) {
+  TrainId last = run.cell_last(train);
+  if (last == train) return last;
+  const auto later = survey.pieces.lower_bound({survey.range, train + 1, {}, {}});
+  if (later != survey.pieces.end()) last = std::min(last, later->first.train - run.step());
+  for (const Holding* holding : pieces_with(run, survey, train)) {
+    last = std::min(last, last_of(run, holding->info));
+  }
+  return std::max(last, train);
+}
+
 unsigned Adoption::modules() const { return std::max(modules_in(safe), modules_in(readable)); }
 
 AttemptId original_of(const Verdict& copy) {
@@ -141,9 +179,12 @@ Adoption adopt(const Run& run, const RunSettings& rule, const Survey& survey, Tr
                           find_safe_layout(rule, working, copies_on(working, copies), verdict));
     std::optional<Verdict>& best = is_safe ? found.safe : found.readable;
     // Of equals the last wins, which has the newest tuning.
-    if (verdict.present().size() >= modules_in(best)) best = verdict;
+    if (!best || merit_of(run, verdict, train) >= merit_of(run, *best, train)) best = verdict;
   }
-  if (modules_in(found.readable) <= modules_in(found.safe)) found.readable.reset();
+  if (found.readable && found.safe &&
+      merit_of(run, *found.readable, train) <= merit_of(run, *found.safe, train)) {
+    found.readable.reset();
+  }
   return found;
 }
 

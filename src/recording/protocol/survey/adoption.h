@@ -2,12 +2,19 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "protocol/survey/surveyor.h"
 
 namespace trainline {
 
-// What can be made of a train that nobody holds any more, from the pieces on storage.
+// The pieces of all attempts whose blocks have the train, in the order of their keys.
+std::vector<const Holding*> pieces_with(const Run& run, const Survey& survey, TrainId train);
+// The last train of its cell up to which those are the same.
+TrainId last_with_same_pieces(const Run& run, const Survey& survey, TrainId train);
+
+// What can be made of a train that nobody holds any more, from the pieces on storage. The verdicts
+// are of whole attempts, and so may have other trains too.
 struct Adoption {
   // The best attempt that is stored as safely as the working nodes allow, and never below the
   // floor.
