@@ -18,7 +18,7 @@ constexpr unsigned in_whole_blocks(unsigned trains, unsigned block_trains) {
 // For a hall that does not set `trains_per_file`. A file takes about half a minute of beam, or
 // 12 GB of raw frames if that is less.
 inline unsigned default_trains_per_file(const Shape& shape, Duration period,
- unsigned block_trains = 1) {
+                                        unsigned block_trains = 1) {
   constexpr Duration kLongest = 30s;
   constexpr std::uint64_t kMostRawBytes = 12'000'000'000;
   // Every node goes through all of a range's pieces at once when it is placed.

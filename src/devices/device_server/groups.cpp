@@ -271,8 +271,9 @@ void check_classes(const Config& config) {
   }
   // A longer default is for faster trains, and devices change no more often for those.
   const bool is_default =
-      config.hall.trains_per_file ==
-      default_trains_per_file(config.detector.shape, config.detector.beat.period, config.hall.block_trains);
+      config.hall.trains_per_file == default_trains_per_file(config.detector.shape,
+                                                             config.detector.beat.period,
+                                                             config.hall.block_trains);
   const unsigned trains = is_default ? kFewestDefaultTrainsPerFile : config.hall.trains_per_file;
   if (size.changes * trains > kMaxRecordedRangeBytes) {
     throw std::invalid_argument(fmt::format(

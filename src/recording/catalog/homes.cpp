@@ -136,7 +136,8 @@ std::vector<NodeList> where_pieces_are(const Run& run, std::uint32_t range) {
     const Homes homes = homes_of(run.settings, *run.placement(range));
     for (unsigned module = 0; module < homes.size(); ++module) {
       for (const Segment& segment : homes[module]) {
-        const std::size_t begin = std::min<std::size_t>(segment.first / run.settings.cell_trains(), landed[module].size());
+        const std::size_t begin = std::min<std::size_t>(segment.first / run.settings.cell_trains(),
+                                                        landed[module].size());
         std::ranges::fill(std::span(landed[module]).subspan(begin), segment.node);
       }
     }
@@ -179,7 +180,8 @@ std::vector<NodeList> where_found(const Run& run, std::uint32_t range,
 std::vector<Segment> segments_of(const NodeList& homes, std::uint32_t cell_trains) {
   std::vector<Segment> segments;
   for (std::uint32_t row = 0; row < homes.size(); ++row) {
-    if (row == 0 || homes[row] != homes[row - 1]) segments.push_back({row * cell_trains, homes[row]});
+    if (row == 0 || homes[row] != homes[row - 1])
+      segments.push_back({row * cell_trains, homes[row]});
   }
   return segments;
 }

@@ -15,7 +15,8 @@ inline constexpr unsigned kWorthAFile = 8;
 // What the nodes of a range's next placement can take.
 struct Offers {
   StorageSet nodes;
-  // By node: for how many more trains it may be given a piece. 0 for one that is slow or nearly full.
+  // By node: for how many more trains it may be given a piece. 0 for one that is slow or nearly
+  // full.
   std::array<std::uint64_t, StorageSet::kCapacity> room{};
   StorageSet refusing;  // These cannot take even one.
 

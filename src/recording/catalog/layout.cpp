@@ -281,7 +281,8 @@ Layout layout_in(const Run& run, const Placement& placement, const Verdict& verd
     layout.modules[module] =
         std::prev(std::ranges::upper_bound(segments, row, {}, &Segment::first))->node;
   }
-  return fit_to(rule, std::move(layout), placement.nodes, placement.takers, turn_id(run, verdict.train));
+  return fit_to(rule, std::move(layout), placement.nodes, placement.takers,
+                turn_id(run, verdict.train));
 }
 
 StorageSet constants_holders(const RunSettings& run, StorageSet nodes, unsigned module) {

@@ -36,7 +36,8 @@ Run make_track(const Run& run, unsigned index, const SourceSpec& source) {
                          .beat = {whole.beat.period * every,
                                   {{first, whole.beat.trigger_of(first)}},
                                   whole.beat.step * every},
-                         .trains_per_file = std::clamp(whole.trains_per_file / every, 1U, kMostTrainsPerFile),
+                         .trains_per_file =
+                             std::clamp(whole.trains_per_file / every, 1U, kMostTrainsPerFile),
                          .builders = whole.builders,
                          .storage = whole.storage,
                          .redundancy = whole.redundancy,

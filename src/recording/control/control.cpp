@@ -1,7 +1,7 @@
 #include "control/control.h"
 #include "catalog/ledger_row.h"
-#include "catalog/run_sums.h"
 #include "catalog/limping.h"
+#include "catalog/run_sums.h"
 #include "catalog/trigger_time.h"
 #include "control/placement/exposure.h"
 #include "control/runs/clock_step.h"

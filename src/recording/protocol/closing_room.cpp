@@ -24,9 +24,9 @@ constexpr std::uint64_t kBytesPerSeries = 32;
 // (control/placement/room_watch.cpp). This is for the last ones, which it does not know of.
 std::uint64_t bytes_for_moves(const Config& config) {
   if (config.hall.storage == 1) return 0;
-  const auto pieces =
-      std::min<std::uint64_t>(std::max(kFewestToMove * config.hall.block_trains, kUnforeseen / config.detector.beat.period),
-                              kRangesToMove * config.hall.trains_per_file);
+  const auto pieces = std::min<std::uint64_t>(
+      std::max(kFewestToMove * config.hall.block_trains, kUnforeseen / config.detector.beat.period),
+      kRangesToMove * config.hall.trains_per_file);
   return pieces * (max_piece_bytes(config.detector.shape) + kPiecePaddingBytes);
 }
 

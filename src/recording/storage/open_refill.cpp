@@ -16,8 +16,8 @@ OpenRefill::OpenRefill(const RangeRepair::Context& context, RangeKey range,
                        const std::vector<PieceKey>& lacking)
     : context_(context), range_(range) {
   for (const PieceKey& key : lacking) {
-errands_[{range, key.train, key.attempt, {}}].push_back(key.part);
-}
+    errands_[{range, key.train, key.attempt, {}}].push_back(key.part);
+  }
 }
 
 bool OpenRefill::advance() {
@@ -48,9 +48,9 @@ bool OpenRefill::advance() {
 void OpenRefill::gather(const PieceKey& attempt, const std::vector<Part>& parts) {
   const Run& run = *context_.catalog.find(range_.run);
   const auto end = run.verdicts.upper_bound(run.cell_last(attempt.train));
-  const auto found = std::find_if(run.verdicts.lower_bound(attempt.train), end, [&](const auto& it) {
-    return it.second.key(range_, {}) == attempt;
-  });
+  const auto found =
+      std::find_if(run.verdicts.lower_bound(attempt.train), end,
+                   [&](const auto& it) { return it.second.key(range_, {}) == attempt; });
   if (found == end) return;
   const auto verdict = std::make_shared<const Verdict>(found->second);
   if (!verdict->has(parts) || !can_rebuild(verdict->present(), survey_->copies_of(*verdict))) {

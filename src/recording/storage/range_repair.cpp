@@ -7,6 +7,8 @@
 #include <set>
 #include <utility>
 
+#include "catalog/damage.h"
+#include "catalog/ledger_row.h"
 #include "storage/file_identity.h"
 
 namespace trainline {

@@ -64,8 +64,8 @@ Fate fate_of(const Run& run, const LedgerBlock& ledger, const PieceInfo& piece) 
   }
   // Another attempt may have the modules that a partial train lacks. After an outage, the verdict
   // may be a second one, and the first may have named this attempt.
-  const bool may_be_wanted =
-      run.in_doubt_through || !are_all_complete(run, ledger, {run.id, key.train, piece.block.count});
+  const bool may_be_wanted = run.in_doubt_through ||
+                             !are_all_complete(run, ledger, {run.id, key.train, piece.block.count});
   return may_be_wanted ? Fate::unlisted : Fate::superseded;
 }
 

@@ -24,7 +24,8 @@ bool is_surely_closed(const Catalog& catalog, const PieceKey& key);
 
 enum class Fate : std::uint8_t {
   listed,      // The ledger or the catalog names it. It goes under keep promises, or if freed.
-  superseded,  // An attempt that nobody can have been told is saved, of trains that are all complete.
+  superseded,  // An attempt that nobody can have been told is saved, of trains that are all
+               // complete.
   unlisted,    // It stays until its run is deleted.
 };
 // `ledger` is that of the piece's range, or empty if there is none.

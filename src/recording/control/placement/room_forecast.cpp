@@ -105,7 +105,8 @@ double pieces_astray(const Run& run, StorageSet nodes) {
   double pieces = 0;
   for (const Verdict& verdict : run.verdicts | std::views::values) {
     const auto is_astray = [nodes](unsigned node) { return !nodes.contains(node); };
-    pieces += verdict.trains() * static_cast<double>(std::ranges::count_if(verdict.layout.modules, is_astray) +
+    pieces += verdict.trains() *
+              static_cast<double>(std::ranges::count_if(verdict.layout.modules, is_astray) +
                                   std::ranges::count_if(verdict.layout.parity, is_astray));
   }
   return pieces;

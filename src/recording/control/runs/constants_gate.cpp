@@ -20,7 +20,7 @@ Verdict given_up(const Verdict& saved, RunId dark) {
       .triggered_at = saved.triggered_at,
       .time_quality = saved.time_quality,
       .more_on = saved.layout.nodes(),
- .block = {saved.block.count, saved.block.trains}};
+      .block = {saved.block.count, saved.block.trains}};
 }
 
 }  // namespace
@@ -35,7 +35,8 @@ void ConstantsGate::screen(std::vector<Command>& commands) {
         decide != nullptr && decide->verdict.saved() ? catalog_.find(decide->run) : nullptr;
     if (run != nullptr && last.first != run->id) last = {run->id, passage_of(*run)};
     if (run != nullptr && last.second != Passage::free) {
-      if (last.second == Passage::barred || !run->gives_up_on(run->last_of(decide->verdict))) continue;
+      if (last.second == Passage::barred || !run->gives_up_on(run->last_of(decide->verdict)))
+        continue;
       decide->verdict = given_up(decide->verdict, run->settings.dark_run);
     }
     passed.push_back(std::move(command));

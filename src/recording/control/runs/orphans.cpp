@@ -16,7 +16,7 @@ namespace {
 
 constexpr Duration kLongestReadout = 15s;  // A front-end with a slow clock is not waited for more.
 constexpr std::size_t kMostOrphans = 10'000;  // In one sweep of one run,
-constexpr std::size_t kMostCells = 64;  // or so many cells if those have more.
+constexpr std::size_t kMostCells = 64;        // or so many cells if those have more.
 
 // What a front-end says became of its module of the train. A later span overrules an earlier one.
 Reason reason_in(const Report& report, TrainId train) {

@@ -271,7 +271,8 @@ std::size_t Sweeper::count_alike(const Run& run, const Survey& survey,
                                  std::span<const Orphan> orphans) const {
   const auto standing_of = [&](const Orphan& it) {
     const TrainKey train{run.id, it.train};
-    return std::tuple(it.reason, seen_.contains(train) ? std::optional(orphaned_.at(train)) : std::nullopt,
+    return std::tuple(it.reason,
+                      seen_.contains(train) ? std::optional(orphaned_.at(train)) : std::nullopt,
                       it.train <= run.in_doubt_through, run.gives_up_on(it.train));
   };
   const TrainId last = last_with_same_pieces(run, survey, orphans.front().train);
@@ -320,7 +321,8 @@ std::optional<Verdict> Sweeper::decide(const Run& run, const Survey& survey, Sto
     const bool was_interrupted =
         orphan.reason == Reason::hall_down && is_unfinished(survey, *adoption.safe);
     adoption.safe->reason = is_unproven ? Reason::given_up : Reason::hall_down;
-    if (!is_unproven && !was_interrupted) orphans_.explain_partial(run, orphan.train, *adoption.safe);
+    if (!is_unproven && !was_interrupted)
+      orphans_.explain_partial(run, orphan.train, *adoption.safe);
   }
   // What an earlier survey found is not gone because a node could not list it this time.
   if (const auto so_far = salvaging_.find({run.id, orphan.train});
@@ -346,8 +348,8 @@ std::optional<Verdict> Sweeper::decide(const Run& run, const Survey& survey, Sto
   if (is_unproven && !gives_up) return {};
 
   const Verdict lost{.train = orphan.train,
-               .outcome = Outcome::lost,
-               .reason = is_unproven ? Reason::given_up : orphan.reason};
+                     .outcome = Outcome::lost,
+                     .reason = is_unproven ? Reason::given_up : orphan.reason};
   Verdict verdict = adoption.safe.value_or(lost);
   if (is_track(run.id)) take_time(*keeper_.catalog().find(main_of(run.id)), verdict);
   if (verdict.outcome != Outcome::complete) {
@@ -367,9 +369,10 @@ bool Sweeper::awaits_any_of(StorageSet late, TrainKey train) const {
 }
 
 // Has storage add the pieces that the train lacks.
-void Sweeper::salvage(const Run& run, const Survey& survey, TrainId orphan, const Verdict& verdict) {
-  const Salvaging fresh{host_.now() + config_.recovery.patience,
-                        count_pieces(run, survey, orphan), host_.now()};
+void Sweeper::salvage(const Run& run, const Survey& survey, TrainId orphan,
+                      const Verdict& verdict) {
+  const Salvaging fresh{host_.now() + config_.recovery.patience, count_pieces(run, survey, orphan),
+                        host_.now()};
   Salvaging& so_far = salvaging_.try_emplace({run.id, orphan}, fresh).first->second;
   if (verdict.present().size() >= so_far.modules) so_far.read_at = host_.now();
   so_far.modules = std::max(so_far.modules, verdict.present().size());

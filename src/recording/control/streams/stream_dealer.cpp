@@ -58,7 +58,8 @@ void StreamDealer::on_command(const Command& command) {
   const Verdict& verdict = decide->verdict;
   const std::uint64_t step = catalog_.find(decide->run)->step();
   std::vector<BlockSpan> worth = verdict.alike();
-  std::erase_if(worth, [&](BlockSpan it) { return row_of(verdict, it.offset, step).good().empty(); });
+  std::erase_if(worth,
+                [&](BlockSpan it) { return row_of(verdict, it.offset, step).good().empty(); });
   if (!worth.empty()) {
     const TrainId first = verdict.train + worth.front().offset * step;
     recent_[{decide->run, first}] = {verdict, host_.now(), std::move(worth)};

@@ -229,7 +229,8 @@ bool StreamGroup::goes_with_an_earlier(TrainId train, const Run& run) const {
   for (auto it = recent_.lower_bound({run.id, train});
        it != recent_.begin() && (--it)->first >= oldest;) {
     const std::uint32_t offset = run.offset_in(it->second.verdict, train);
-    if (std::ranges::any_of(it->second.worth, [&](BlockSpan span) { return span.contains(offset); })) {
+    if (std::ranges::any_of(it->second.worth,
+                            [&](BlockSpan span) { return span.contains(offset); })) {
       return true;
     }
   }
@@ -240,14 +241,16 @@ bool StreamGroup::goes_with_an_earlier(TrainId train, const Run& run) const {
 void StreamGroup::hand_out(TrainKey train, const Run& run) {
   if (!recent_.contains(train)) return;
   const RecentVerdict& recent = recent_.at(train);
-  const WallTime triggered = trigger_time(run.settings, recent.verdict, recent.worth.front().offset);
+  const WallTime triggered =
+      trigger_time(run.settings, recent.verdict, recent.worth.front().offset);
   auto chosen = workers_.end();
   for (auto it = workers_.begin(); it != workers_.end(); ++it) {
     if (!is_waiting(it->first, it->second) || it->second.joined > triggered) continue;
     if (chosen == workers_.end() || it->second.asked < chosen->second.asked) chosen = it;
   }
   if (chosen == workers_.end()) return;
-  state_.hands[chosen->first] = {chosen->second.wish.turn, {train.run, train.train, count_of(recent)}};
+  state_.hands[chosen->first] = {chosen->second.wish.turn,
+                                 {train.run, train.train, count_of(recent)}};
   ++state_.changes;
 }
 

@@ -86,7 +86,9 @@ std::vector<Verdict> readable_attempts(const Run& run, const Survey& survey, Tra
     std::erase_if(verdict.out_of_step, [&](const auto& it) { return !present.contains(it.first); });
     verdict.reason = verdict.out_of_step.empty() ? Reason::none : Reason::out_of_step;
     if (!complete) verdict.reason = Reason::frontend_silent;
-    verdict.outcome = verdict.reason == Reason::none && verdict.block.gaps.empty() ? Outcome::complete : Outcome::partial;
+    verdict.outcome = verdict.reason == Reason::none && verdict.block.gaps.empty()
+                          ? Outcome::complete
+                          : Outcome::partial;
     const bool is_finished =
         complete || covered[attempt] == present || attempts.contains(original_of(verdict));
     if (present.empty() || !(is_finished || may_have_been_saved) || !run.is_in_tune(verdict) ||
