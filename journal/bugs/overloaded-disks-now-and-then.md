@@ -1,13 +1,21 @@
-# Overloaded disks now and then save far less than they can
+# Overloaded disks now and then saved far less than they can
 
-**Open**, as known issue 2.127. **Found by** a model, as it ran the script of an earlier bug again before 0.6.0.
+**Found by** a model, as it ran the script of an earlier bug again before 0.6.0. It stayed open, as known issue 2.127, until it failed CI.
 
-**How it shows.** Two modules, two builders, and three storage nodes whose disks write 1.8 MB/s and need 2.6, by the tests' `slow_disk` shim. A run has 200 trains.
-Most runs take 30 s, which is 96% of the disks. At a load of 70 to 110, 3 of 35 on ddd767c6 had not ended after 90 s, and three more took 39 to 42 s. On 588b6861, 3 of 10 had not ended, so the last fixes did not bring it in.
+**How it showed.** Two modules, two builders, and three storage nodes whose disks write two thirds of what they need. Of 35 runs of 80 trains, 23 took 12.4 s and 11 took 18 s. Longer runs could crawl, with nodes called `stalled`.
 
-**What is known.** One such run was looked at. It had 90 complete trains and none lost, and two nodes were `stalled`. Both builders kept parking the pieces of one storage node after another, "which lagged behind the others", and a front-end offered copies.
-So the disks' time probably goes into pieces that are moved or stored twice. That was not traced.
+**Cause.** Each write of a file took all the pieces that waited for it. In an overload by half, each write was therefore half as long again as the last: 0.4, 0.6, 1.0, 1.6, 2.4, 3.6 s. Nothing is acknowledged during a write, and the nodes' writes are out of phase. So builders saw one node lag, and parked its pieces on the others, although it had begun to write them. After 3 s the node called itself stalled, and the table gave its modules to disks that were just as busy.
 
-**A wrong guess.** The script had passed once before, which was taken to show that the earlier bug was gone.
+**Fix.** Two changes. The simulated hall is that of `Delays.OverloadedDisksWasteLittle`, in which four nodes each write several files at once, and need 25 s.
 
-No fix was tried, and there is no test: it shows only by chance, and an expected failure must fail every time.
+| Change | Real processes, 80 trains | Simulator, 100 trains |
+|---|---|---|
+| None | 12.4 to 18.2 s | Not run |
+| A write may take only a little longer than the file's quickest (`WriteLimit`) | 12.4 s in 30 of 30 | One seed took 102 s, and wrote 2,268 pieces for 600 |
+| And it grows at most twofold while its cost is unknown; and a write's wait for earlier writes is no hang | | 24.5 to 28.0 s in five seeds. The same seed wrote 608 pieces |
+
+**Wrong guesses.**
+- The script had passed once before, which was taken to show that the earlier bug was gone.
+- I first let a write grow eightfold while more bytes had cost no more time, for disks with slow fsyncs. But a single piece that waits behind other files' writes looks just like a slow fsync. The real test has one file on each node, and passed. Only the simulator showed it.
+
+**The price.** A disk whose every fsync takes a second reaches large writes after five of them, and not after one.

@@ -234,6 +234,37 @@ TEST_P(Delays, AShortCpuIsNamed) {
   EXPECT_THAT(status, testing::Not(HasSubstr("slow")));
 }
 
+TEST_P(Delays, AShortCpuIsNamedBeforeTrainsAreLate) {
+  open_hall();
+  const auto& run = start(kTrains);
+  until_trigger(run.first + 15);
+  for (const NodeId node : all(Role::frontend)) hall->machine(node).compute_delay = 95ms;
+  hall->wait(3500ms);
+  const std::vector<Delay> delays = run.phases.delays;
+  for (const NodeId node : all(Role::frontend)) hall->machine(node).compute_delay = {};
+  rest();
+  ASSERT_FALSE(delays.empty());
+  EXPECT_EQ(delays[0].node.role, Role::frontend);
+  EXPECT_EQ(delays[0].cause, DelayCause::cpu);
+  EXPECT_FALSE(delays[0].is_late);
+}
+
+TEST_P(Delays, OverloadedDisksWasteLittle) {
+  open_hall();
+  std::vector<Fault> faults;
+  for (unsigned node = 0; node < 4; ++node) {
+    faults.push_back(narrow_disk(*hall, node, per_piece(150ms)));
+  }
+  const auto& run = start(kTrains);
+  const Duration began = world.now();
+  until([&] { return run.all_decided(); });
+  const Duration took = world.now() - began;
+  for (const Fault& fault : faults) fault.heal();
+  rest();
+  EXPECT_EQ(run.tally.complete, kTrains);
+  EXPECT_LT(took, 32s);  // With their parity, the pieces need 25 s of each disk.
+}
+
 INSTANTIATE_TEST_SUITE_P(Sim, Delays, kScriptSeeds);
 
 }  // namespace

@@ -1,7 +1,9 @@
 #include "storage/piece_store.h"
 
 #include <algorithm>
+#include <iterator>
 #include <memory>
+#include <utility>
 
 namespace trainline {
 
@@ -93,6 +95,40 @@ Duration PieceStore::backlog() const {
   return now - oldest;
 }
 
+Duration PieceStore::standstill() const {
+  Duration longest{};
+  for (const auto& [key, file] : busy_) {
+    if (file.writing_since) longest = std::max(longest, host_.now() - file.turn_since);
+  }
+  return longest;
+}
+
+// Returns how long it took.
+Duration PieceStore::end_write(File& file) {
+  const Instant began = std::exchange(file.writing_since, {}).value();
+  for (auto& [key, other] : busy_) {
+    if (other.writing_since >= began) other.turn_since = host_.now();
+  }
+  return host_.now() - began;
+}
+
+PieceStore::Batch PieceStore::take_batch(File& file) {
+  auto& [pieces, dones] = file.waiting;
+  std::ptrdiff_t count = 0;
+  std::size_t bytes = 0;
+  for (const Piece& piece : pieces) {
+    bytes += piece.bytes.size();
+    if (count != 0 && !file.limit.allows(bytes)) break;
+    ++count;
+  }
+  const auto take = [count](auto& all) {
+    std::vector taken(std::move_iterator(all.begin()), std::move_iterator(all.begin() + count));
+    all.erase(all.begin(), all.begin() + count);
+    return taken;
+  };
+  return {take(pieces), take(dones)};
+}
+
 void PieceStore::write_next(FileKey key) {
   File& file = busy_.at(key);
   if (file.writing_since) return;
@@ -100,21 +136,26 @@ void PieceStore::write_next(FileKey key) {
     busy_.erase(key);
     return;
   }
-  if (!std::exchange(file.due, false)) return;
-  file.writing_since = host_.now();
-  const auto batch = std::make_shared<Batch>(std::exchange(file.waiting, {}));
+  if (!file.due) return;
+  file.writing_since = file.turn_since = host_.now();
+  const auto batch = std::make_shared<Batch>(take_batch(file));
+  file.due = !file.waiting.pieces.empty();
   host_.offload(
       Host::Pool::write, [batch, shelf = &shelf_] { shelf->store(batch->pieces); },
       [this, batch, key](const std::exception_ptr& error) {
+        std::size_t bytes = 0;
+        for (const Piece& piece : batch->pieces) bytes += piece.bytes.size();
+        File& written = busy_.at(key);
+        const Duration time = end_write(written);
         if (error) {
           note_failure(error, !is_sealed_(key.range));
         } else {
           written_at_ = host_.now();
-          for (const Piece& piece : batch->pieces) written_bytes_ += piece.bytes.size();
+          written_bytes_ += bytes;
+          written.limit.note_write(batch->pieces.size(), bytes, time);
         }
         for (const Piece& piece : batch->pieces) unwritten_bytes_ -= piece.info.digest.size;
         batch->pieces.clear();
-        busy_.at(key).writing_since.reset();
         write_next(key);
         for (const Done& done : batch->done) done(!error);
       });

@@ -8,11 +8,12 @@
 
 #include "protocol/node.h"
 #include "storage/shelf.h"
+#include "storage/write_limit.h"
 
 namespace trainline {
 
-// Writes pieces to the shelf, off the node's thread. Pieces that wait for one file share an fsync.
-// What waits here is bounded by whoever hands it over.
+// Writes pieces to the shelf, off the node's thread. Pieces that wait for one file share an fsync,
+// as far as WriteLimit allows. What waits here is bounded by whoever hands it over.
 class PieceStore {
  public:
   using Done = std::function<void(bool fsynced)>;
@@ -39,6 +40,8 @@ class PieceStore {
   [[nodiscard]] bool is_writing(RangeKey range) const;
   // How long the oldest unfinished write has taken.
   [[nodiscard]] Duration backlog() const;
+  // The same, without its wait for earlier writes. A disk that finishes those does not hang.
+  [[nodiscard]] Duration standstill() const;
   [[nodiscard]] Duration since_failure() const { return host_.now() - failed_at_; }
   [[nodiscard]] bool has_written_since_failure() const { return written_at_ > failed_at_; }
   [[nodiscard]] const std::string& last_failure() const { return last_failure_; }
@@ -52,9 +55,13 @@ class PieceStore {
   };
   struct File {
     std::optional<Instant> writing_since;
-    bool due = false;  // What waits is written as soon as the file is free.
+    Instant turn_since{};  // When that write began, or an earlier one last ended.
+    bool due = false;      // What waits is written as soon as the file is free.
     Batch waiting;
+    WriteLimit limit;
   };
+  Duration end_write(File& file);
+  static Batch take_batch(File& file);
   void write_next(FileKey key);
 
   Host& host_;

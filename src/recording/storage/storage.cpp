@@ -513,7 +513,7 @@ std::optional<Limp> Storage::limp() const {
 // After a run's last train, a repair may hang in a read, and the mark is then the only write.
 // Between runs there is only the probe.
 bool Storage::disk_hangs() const {
-  return std::max(store_.backlog(), guard_.backlog()) > kStalledAfter ||
+  return std::max(store_.standstill(), guard_.backlog()) > kStalledAfter ||
          (!probed_ && host_.now() - probe_began_ > kLongestProbe);
 }
 

@@ -23,6 +23,7 @@ constexpr Duration kShortPause = 100ms;
 constexpr Duration kPausesInAll = 400ms;
 constexpr Duration kLongPause = 1s;
 constexpr Duration kReportedWithin = 1500ms;  // A pause, after its end.
+constexpr Duration kVitalsCover = 1s;
 constexpr Duration kRemembered = 1min;
 
 constexpr auto kSaved = raw(TrainPhase::saved);
@@ -148,10 +149,13 @@ void DelayWatch::review() {
 
 std::vector<Delay> DelayWatch::diagnose(const Observations& seen) {
   const std::vector<NodeId> nodes = pausing(seen);
+  const std::vector<NodeId> starved = starved_nodes(view_);
   std::vector<Delay> found;
   for (const Role role : {Role::frontend, Role::builder, Role::storage, Role::control}) {
     const auto first = std::ranges::find(nodes, role, &NodeId::role);
     if (first != nodes.end()) found.push_back(delay_by({first, nodes.end()}));
+    const auto worst = std::ranges::find(starved, role, &NodeId::role);
+    if (worst != starved.end()) found.push_back(shortage_of({worst, starved.end()}, seen));
   }
   const auto has_late_trains = [](const Observations& step) { return step.late_trains != 0; };
   if (std::ranges::count_if(steps_, has_late_trains) < kLateSteps) return found;
@@ -193,10 +197,19 @@ Delay DelayWatch::delay_by(std::span<const NodeId> pausing) const {
   const auto first = std::ranges::find_if(steps_, tells_of_it);
   const WallTime from = first->ended - kStep - first->pauses.at(node);
   const Observations::ByPhase longest = longest_since(from - kReportedWithin);
-  Delay delay = held_up_by(pausing, longest);
+  Delay delay = held_up_by(pausing, DelayCause::pauses, longest);
   delay.from = from;
   delay.until = std::ranges::find_if(steps_.rbegin(), steps_.rend(), tells_of_it)->ended;
   delay.longest = longest[kSaved];
+  return delay;
+}
+
+// For the first of the nodes. Its backlog may need seconds to make trains late.
+Delay DelayWatch::shortage_of(std::span<const NodeId> starved, const Observations& seen) const {
+  Delay delay = held_up_by(starved, DelayCause::cpu, seen.longest);
+  delay.until = view_.hall_time();
+  delay.from = delay.until - view_.silence(delay.node) - kVitalsCover;
+  delay.longest = seen.longest[kSaved];
   return delay;
 }
 

@@ -37,6 +37,7 @@ class DelayWatch {
   [[nodiscard]] std::vector<Delay> diagnose(const Observations& seen);
   [[nodiscard]] std::vector<NodeId> pausing(const Observations& seen) const;
   [[nodiscard]] Delay delay_by(std::span<const NodeId> pausing) const;
+  [[nodiscard]] Delay shortage_of(std::span<const NodeId> starved, const Observations& seen) const;
   [[nodiscard]] Observations::ByPhase longest_since(WallTime from) const;
   void follow_limps();
   [[nodiscard]] bool falls_behind() const;

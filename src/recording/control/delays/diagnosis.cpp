@@ -14,6 +14,7 @@ constexpr Duration kLongExcess = 500ms;
 constexpr Duration kSilentAfter = 1s;
 constexpr Duration kVitalsLast = 5s;         // A node that gets hardly any CPU seldom reports.
 constexpr Duration kSilenceMattersFor = 3s;  // After the trains that it has held up.
+constexpr float kStarved = 0.75F;            // Of its time, a thread has waited for a core.
 
 template <class Value>
 Value sum_of(const std::map<NodeId, Value>& by_node) {
@@ -157,12 +158,21 @@ Delay why_late(const Observations& seen, std::span<const NodeId> pausing, const 
   return delay;
 }
 
-Delay held_up_by(std::span<const NodeId> pausing, const Observations::ByPhase& longest) {
-  const TrainPhase phase =
-      std::ranges::max({offer, transfer, processing, storage, verdict}, {}, [&](TrainPhase it) {
-        return takes_part(pausing.front().role, it) ? longest[raw(it)] : -1ns;
-      });
-  return blame(phase, pausing, DelayCause::pauses);
+Delay held_up_by(std::span<const NodeId> nodes, DelayCause cause,
+                 const Observations::ByPhase& longest) {
+  const TrainPhase phase = std::ranges::max(
+      {offer, transfer, processing, storage, verdict}, {},
+      [&](TrainPhase it) { return takes_part(nodes.front().role, it) ? longest[raw(it)] : -1ns; });
+  return blame(phase, nodes, cause);
+}
+
+std::vector<NodeId> starved_nodes(const HallView& view) {
+  const auto queued = [&](NodeId node) { return view.peer(node).report.vitals.queued; };
+  std::vector<NodeId> nodes = nodes_where(view, [&](NodeId node) {
+    return view.silence(node) < kVitalsLast && queued(node) > kStarved;
+  });
+  std::ranges::stable_sort(nodes, std::greater{}, queued);
+  return nodes;
 }
 
 bool waits_for_cpu(unsigned storage_node, const HallView& view) {
