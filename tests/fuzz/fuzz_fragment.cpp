@@ -9,7 +9,6 @@ namespace trainline::fuzz {
 namespace {
 
 constexpr Shape kShape{.modules = 1, .frames = 2, .rows = 5, .cols = 40};
-constexpr IncomingFragment::Label kLabel{.shape = kShape, .frames = kShape.frames};
 
 const ModuleEncoder& encoder() {
   static const ModuleEncoder made({.shape = kShape}, {});
@@ -21,13 +20,14 @@ void receive(const Bytes& input) {
   const auto summary = static_cast<std::uint8_t>(input.text().front());
   const Bytes bytes = input.slice(1, input.size() - 1);
   if (summary == 0 || summary >= bytes.size()) return;
-  IncomingFragment fragment(kLabel, summary, crc32c(bytes.span().first(summary)), bytes.size());
+  IncomingFragment fragment({.shape = kShape, .frames = kShape.frames}, summary,
+                            crc32c(bytes.span().first(summary)), bytes.size());
   const std::size_t cut = bytes.size() * static_cast<std::uint8_t>(input.text().back()) / 256;
   if (fragment.add(bytes.slice(0, cut)) != IncomingFragment::Progress::more ||
       fragment.add(bytes.slice(cut, bytes.size() - cut)) != IncomingFragment::Progress::whole) {
     return;
   }
-  const ModulePiece piece = fragment.take();
+  const ModulePiece piece = fragment.take().front();
   check(piece.crc == crc32c(piece.bytes.span()), "a piece has the checksum of its parts");
 }
 
@@ -40,7 +40,7 @@ void redo(const Bytes& chunk) {
     frames.chunks.push_back({.size = size, .position = at});
     frames.summaries.push_back({.bytes = size, .crc = crc32c(chunk.span())});
   }
-  const auto again = encoder().redo(piece_of(encoder().join({}, {&frames, 1}), kLabel));
+  const auto again = encoder().redo(piece_of(encoder().gather({}, {&frames, 1}), kShape));
   check(!again || again->summary.frames.size() == kShape.frames, "every frame is judged");
 }
 
@@ -52,7 +52,7 @@ std::vector<std::string> seeds() {
   const ReadFrames all{.frames = frames};
   std::vector<EncodedFrames> parts = encoder().encode({&all, 1});
   const std::string chunk(parts[0].segments[0].text().substr(0, parts[0].chunks[0].size));
-  const EncodedFragment fragment = encoder().join({}, parts);
+  const EncodedFragment fragment(encoder().gather({}, parts));
   return {static_cast<char>(fragment.summary_bytes()) +
               std::string(fragment.slice(0, fragment.size()).text()),
           chunk};

@@ -161,7 +161,7 @@ plant_bug(any_witness recording/builder/step_proof.cpp
   "value_or(margin_at(leg))"
   "value_or(5ms)"
   "mixes triggers" --triggers)
-plant_bug(forgotten_slip recording/builder/attempt.cpp
+plant_bug(forgotten_slip recording/builder/block_step.cpp
   "!evidence.is_new || known"
   "true || known"
   "mixes triggers" --triggers)

@@ -153,7 +153,7 @@ class FrontendScript : public testing::Test, private Host {
     auto progress = IncomingFragment::Progress::more;
     for (const auto& [data, payload] : heard<FragmentData>()) progress = fragment.add(payload);
     if (progress != IncomingFragment::Progress::whole) return false;
-    const ModulePiece piece = fragment.take();
+    const ModulePiece piece = fragment.take().at(0);
     Pixels stored(kShape.frame_pixels());
     return std::ranges::all_of(piece.index.chunks, [&](const Chunk& chunk) {
       return decode_chunk(piece.bytes.span().subspan(chunk.offset, chunk.size), stored) &&

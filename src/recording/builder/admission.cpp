@@ -9,6 +9,9 @@
 namespace trainline {
 namespace {
 
+// Its summary and evidence. That of an attempt's first train is allowed for below.
+constexpr std::uint64_t kMemoryForModulesTrain = 1 << 10;
+
 // An attempt's own state is not in the memory that it reserves, so tiny trains are counted too.
 std::uint64_t most_open_trains(std::uint64_t memory) {
   constexpr std::uint64_t kMemoryForEach = 128 << 10;
@@ -27,8 +30,9 @@ Admission::Admission(Host& host, const Config& config, CatalogMirror& mirror,
       attempts_(attempts),
       brake_(host, times_) {}
 
-void Admission::note_offer(const Run& run) {
-  train_memory_ = memory_for(run);
+void Admission::note_offer(const Run& run, TrainKey block) {
+  train_memory_ = memory_for(run, block);
+  brake_.note_block(run.settings.cell_trains());
   protection_ = mirror_.catalog().protection_of(run.settings);
 }
 
@@ -64,7 +68,7 @@ bool Admission::can_promise(const Offer& offer, const Quote& quote) const {
 }
 
 // Enough for pixels that do not compress, and for the parity that one more loss would need.
-std::uint64_t Admission::memory_for(const Run& run) const {
+std::uint64_t Admission::memory_for(const Run& run, TrainKey block) const {
   const unsigned modules = run.settings.shape.modules;
   const RunSettings rule{.shape = run.settings.shape,
                          .protection = mirror_.catalog().protection_of(run.settings)};
@@ -75,7 +79,9 @@ std::uint64_t Admission::memory_for(const Run& run) const {
   if (run.settings.keeps_originals()) {
     copies += (2 * modules + rows) * run.settings.audited_per_million / kMillion;
   }
-  return std::uint64_t{modules + copies + rows} * max_piece_bytes(run.settings.shape);
+  const std::size_t trains = std::max(block.count, 1U);
+  return std::uint64_t{modules + copies + rows} * max_piece_bytes(run.settings.shape, trains) +
+         (trains - 1) * modules * kMemoryForModulesTrain;
 }
 
 bool Admission::lacks_memory(const OpenAttempts::Load& load) const {
@@ -88,9 +94,10 @@ bool Admission::has_regained_memory() {
   return has_quoted_no_memory_ && !lacks_memory() && std::exchange(has_quoted_no_memory_, false);
 }
 
-std::optional<TrainKey> Admission::copy_in_the_way(const Run& run) {
+std::optional<TrainKey> Admission::copy_in_the_way(const Run& run, TrainKey block) {
   const OpenAttempts::Load load = attempts_.load();
-  if (load.spare == 0 || load.reserved + memory_for(run) <= config_.hall.builder_memory_bytes) {
+  if (load.spare == 0 ||
+      load.reserved + memory_for(run, block) <= config_.hall.builder_memory_bytes) {
     return std::nullopt;
   }
   return attempts_.newest_spare();

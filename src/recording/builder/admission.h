@@ -18,8 +18,8 @@ class Admission {
 
   void set_draining(bool draining) { draining_ = draining; }
   [[nodiscard]] bool is_draining() const { return draining_; }
-  // A train of this run is on offer. Quotes are for trains like it from now on.
-  void note_offer(const Run& run);
+  // This block is on offer. Quotes are for blocks like it from now on.
+  void note_offer(const Run& run, TrainKey block);
   void note_stored() { brake_.note_stored(); }
   // `wait` is the time until the next tick.
   void on_tick(Duration wait);
@@ -31,12 +31,12 @@ class Admission {
   [[nodiscard]] bool is_overworked() const { return brake_.is_in_use(); }
 
   // What an attempt reserves.
-  [[nodiscard]] std::uint64_t memory_for(const Run& run) const;
+  [[nodiscard]] std::uint64_t memory_for(const Run& run, TrainKey block) const;
   [[nodiscard]] bool lacks_memory() { return lacks_memory(attempts_.load()); }
   // True once after it has quoted that it has no memory, as soon as it has some again.
   [[nodiscard]] bool has_regained_memory();
-  // A copy that must give way before a train of this run fits. The newest go first.
-  [[nodiscard]] std::optional<TrainKey> copy_in_the_way(const Run& run);
+  // A copy that must give way before this block fits. The newest go first.
+  [[nodiscard]] std::optional<TrainKey> copy_in_the_way(const Run& run, TrainKey block);
   // A module that alone is awaited by trains which hold half of the memory, or that has held up the
   // last trains. Healthy front-ends then queue for room, though the builders have time to spare.
   [[nodiscard]] std::optional<unsigned> straggler();
@@ -53,7 +53,7 @@ class Admission {
   IntakeBrake brake_;
   bool draining_ = false;
   bool has_quoted_no_memory_ = false;
-  std::uint64_t train_memory_ = 0;        // What the last train that was offered needs.
+  std::uint64_t train_memory_ = 0;        // What the last block that was offered needs.
   std::optional<Protection> protection_;  // Likewise.
 };
 

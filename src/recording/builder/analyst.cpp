@@ -56,18 +56,21 @@ bool Analyst::may_go(const Recipe& recipe, unsigned module, Instant since) {
                                                 host_.now() - since > config_.detector.buffer / 4);
 }
 
-std::unique_ptr<Assembly> Analyst::begin(const Run& run, TrainId train) const {
+std::unique_ptr<BlockAssembly> Analyst::begin(const Run& run, TrainKey block) const {
   const RunSettings& settings = run.settings;
-  const Tuning& tuning = run.tuning_at(train);
+  const Tuning& tuning = run.tuning_at(block.train);
   const bool has_constants = constants_.find(dark_run_for(settings)) != nullptr;
   if (std::exchange(last_catalog_, catalog_.identity()) != catalog_.identity() || !last_recipe_ ||
       last_recipe_->run != run.id || last_recipe_->tuning != tuning ||
       last_recipe_->constants.empty() == has_constants) {
     last_recipe_ = std::make_shared<Recipe>(run.id, settings, tuning, constants_for(settings));
   }
-  auto assembly = begin(last_recipe_, train, settings.frames());
-  assembly->set_time(settings.beat.trigger_of(train));
-  return assembly;
+  std::vector<std::unique_ptr<Assembly>> trains;
+  for (TrainId train = block.train; train <= run.last_of(block); train = train + run.step()) {
+    trains.push_back(begin(last_recipe_, train, settings.frames()));
+    trains.back()->set_time(settings.beat.trigger_of(train));
+  }
+  return std::make_unique<BlockAssembly>(std::move(trains));
 }
 
 std::unique_ptr<Assembly> Analyst::begin_sample(TrainId train, unsigned frames,
@@ -117,6 +120,7 @@ std::shared_ptr<const Findings> Analyst::conclude(Assembly& assembly, ModuleSet 
                  std::vector<Bytes>(config_.detector.shape.modules)});
   for (const unsigned module : present.members()) {
     train->pieces[module] = assembly.piece(module).bytes;
+    train->offset = assembly.piece(module).index.chunks.front().train;
   }
   train->spots = assembly.spots(present);
   auto findings = std::make_shared<Findings>(Findings{.pending = true});

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "builder/block_assembly.h"
 #include "builder/live_desk.h"
 #include "builder/stage_runner.h"
 #include "config/config.h"
@@ -40,7 +41,7 @@ class Analyst {
                      std::function<void()> go);
 
   // The loader must know the constants that the run needs.
-  [[nodiscard]] std::unique_ptr<Assembly> begin(const Run& run, TrainId train) const;
+  [[nodiscard]] std::unique_ptr<BlockAssembly> begin(const Run& run, TrainKey block) const;
   // For a train's first frames, between runs. Null while constants are on their way.
   [[nodiscard]] std::unique_ptr<Assembly> begin_sample(TrainId train, unsigned frames,
                                                        const FramePattern& sending) const;

@@ -63,11 +63,11 @@ Assembly::Assembly(std::shared_ptr<const Recipe> recipe, TrainId train, unsigned
       has_constants_(!recipe_->constants.empty()),
       pieces_(recipe_->settings.shape.modules) {}
 
-bool Assembly::is_in_tune(const FragmentSummary& summary) const {
+bool Assembly::is_in_tune(const TrainSummary& summary) const {
   return summary.basis == recipe_->bases[summary.module];
 }
 
-bool Assembly::must_redo(const FragmentSummary& summary) const {
+bool Assembly::must_redo(const TrainSummary& summary) const {
   return summary.form != Processing::photons && (!is_in_tune(summary) || !corrected_.empty());
 }
 
@@ -93,7 +93,7 @@ void Assembly::add_read_frames(unsigned module, std::span<const ReadFrame> frame
       recipe_->modules[module]->encode_piece(train_, frames, as_adu(corrected_of(module)));
 }
 
-bool Assembly::can_store(const FragmentSummary& summary) const {
+bool Assembly::can_store(const TrainSummary& summary) const {
   return summary.form == recipe_->settings.processing &&
          (summary.form != Processing::photons || summary.is_calibrated);
 }
@@ -134,7 +134,7 @@ LiveTrain Assembly::measure(ModuleSet present) const {
 
   ModuleSet measured;
   for (const unsigned module : present.members()) {
-    const FragmentSummary& summary = pieces_[module].summary;
+    const TrainSummary& summary = pieces_[module].summary;
     if (!is_in_tune(summary)) return live;
     if (summary.is_calibrated && !std::ranges::all_of(summary.frames, &FrameSummary::is_unmeasured))
       measured.insert(module);
@@ -250,21 +250,20 @@ FrameResults Assembly::decide(const LiveTrain& live) const {
           .reasons = std::vector(frames_, FrameReason::tuning_in_doubt)};
 }
 
-unsigned Assembly::keep_chosen(ModuleSet present, const FrameResults& decided) {
+std::pair<ModulePiece, std::string> Assembly::take_chosen(unsigned module,
+                                                          const FrameResults& decided) {
   check(decided.reasons.size() == frames_, "each frame has a decision");
   std::vector<std::uint32_t> positions;
   for (unsigned at = 0; at < frames_; ++at) {
     if (decided.reasons[at] != FrameReason::blank) positions.push_back(at);
   }
   const bool is_searched = !decided.spots.empty() && decided.spots.front() != kUnsearched;
-  for (const unsigned module : present.members()) {
-    ModulePiece& piece = pieces_[module];
-    const ModuleSet searched = is_searched ? ModuleSet::only(module) : ModuleSet{};
-    const std::string annex =
-        annex_for(recipe_->settings, recipe_->tuning, decided, spots(searched), piece.summary);
-    if (positions.size() != frames_ || !annex.empty()) piece.keep_only(positions, annex);
-  }
-  return positions.size();
+  const ModuleSet searched = is_searched ? ModuleSet::only(module) : ModuleSet{};
+  ModulePiece& piece = pieces_[module];
+  std::string annex =
+      annex_for(recipe_->settings, recipe_->tuning, decided, spots(searched), piece.summary);
+  piece.keep_only(positions);
+  return {std::move(piece), std::move(annex)};
 }
 
 }  // namespace trainline

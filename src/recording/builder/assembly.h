@@ -3,6 +3,8 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "catalog/keys.h"
@@ -48,12 +50,12 @@ class Assembly {
 
   // Whether the module's frames must go through `redo`: they are not in the run's form, or were not
   // measured as this train is, or stages wait for them. Counts cannot be redone.
-  [[nodiscard]] bool must_redo(const FragmentSummary& summary) const;
+  [[nodiscard]] bool must_redo(const TrainSummary& summary) const;
   // Returns work for any thread, which gives the piece to `add`, or nothing if it cannot be had.
   // Unless the recipe is equipped for the module, its raw frames stay unmeasured.
   [[nodiscard]] std::function<std::optional<ModulePiece>()> redo(ModulePiece piece) const;
   // It is of the run's form. Photons cannot be counted in a module that the dark run lacks.
-  [[nodiscard]] bool can_store(const FragmentSummary& summary) const;
+  [[nodiscard]] bool can_store(const TrainSummary& summary) const;
   // False if the piece is not of the run's form and constants, and so must not be stored.
   [[nodiscard]] bool add(ModulePiece piece);
   // Does a front-end's work too, for frames that have come as they were read out.
@@ -78,12 +80,13 @@ class Assembly {
   [[nodiscard]] std::vector<Spot> spots(ModuleSet present) const;
   // Which frames are kept, if the run chooses. `live` is what `measure` gave.
   [[nodiscard]] FrameResults decide(const LiveTrain& live) const;
-  // Drops the frames that were called blank. Returns how many are left.
-  unsigned keep_chosen(ModuleSet present, const FrameResults& decided);
+  // Gives up the module's frames that were not called blank, and the annex that goes with them.
+  [[nodiscard]] std::pair<ModulePiece, std::string> take_chosen(unsigned module,
+                                                                const FrameResults& decided);
   Bytes take_corrected() { return std::exchange(corrected_, {}); }
 
  private:
-  [[nodiscard]] bool is_in_tune(const FragmentSummary& summary) const;
+  [[nodiscard]] bool is_in_tune(const TrainSummary& summary) const;
   [[nodiscard]] const std::vector<FrameSummary>& frames_of(unsigned module) const {
     return pieces_[module].summary.frames;
   }

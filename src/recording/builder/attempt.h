@@ -1,21 +1,22 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "builder/analyst.h"
+#include "builder/block_step.h"
 #include "builder/compute_watch.h"
 #include "builder/frontend_watch.h"
+#include "builder/missing_trains.h"
 #include "builder/recent_pieces.h"
 #include "builder/saving_progress.h"
-#include "builder/step_check.h"
 #include "builder/stopwatch.h"
 #include "catalog/catalog.h"
-#include "catalog/module_causes.h"
 #include "delivery/delivery.h"
 #include "delivery/intake_meter.h"
 #include "protocol/transfer/grant_scheduler.h"
@@ -30,11 +31,14 @@ struct PullKey {
   friend std::size_t hash_value(const PullKey& key) { return hash_value(key.train); }
 };
 
-// One builder's try at one train. It pulls the fragment of every front-end, sends the pieces on to
-// storage while they grow, and ends with a verdict to propose.
+// One builder's try at one block of trains, or at a single train. It pulls the fragment of every
+// front-end, sends the pieces on to storage while they grow, and ends with a verdict to propose.
 //
 // Several builders may try the same train at once. That is safe, because the catalog takes only the
 // first verdict.
+//
+// attempt.cpp has its phases, attempt_intake.cpp what it does with each module's fragment, and
+// attempt_claims.cpp its timeouts and what it promises.
 class Attempt {
  public:
   struct Context {
@@ -63,7 +67,7 @@ class Attempt {
     abandoned,
   };
 
-  Attempt(const Context& context, const Run& run, TrainId train, bool is_copy);
+  Attempt(const Context& context, const Run& run, TrainKey train, bool is_copy);
 
   void on_offer(unsigned module, const Offer& offer);
   void on_data(unsigned module, const FragmentData& data, const Bytes& payload);
@@ -93,6 +97,7 @@ class Attempt {
   void disown_result() {
     disowned_ = true;
     verdict_.result.reset();
+    verdict_.results.clear();
   }
 
   [[nodiscard]] AttemptId id() const { return id_; }
@@ -113,9 +118,9 @@ class Attempt {
   // Its claim on each module's fragment, given when the builder expects to have taken it in.
   // `is_queued`: many older attempts wait for the same thing.
   [[nodiscard]] std::vector<Claim> renew_claims(Duration finish, bool is_queued);
-  // What it could be pulling now, in trains.
+  // What it could be pulling now, in blocks.
   [[nodiscard]] double backlog() const;
-  // What it could be pulling or sending to storage now, in trains.
+  // What it could be pulling or sending to storage now, in blocks.
   [[nodiscard]] double unstored() const;
 
   // How long it has waited for its own computing, for storage or for its turn to propose.
@@ -136,6 +141,7 @@ class Attempt {
   struct Intake {
     std::optional<IncomingFragment> fragment;  // From its offer until it is whole.
     Digest summary;
+    std::vector<std::uint32_t> offsets;  // Of the trains that are in it.
     std::uint32_t size = 0;
     std::uint32_t received = 0;
     bool is_handed_on = false;                 // Storage may have some of its bytes.
@@ -161,21 +167,29 @@ class Attempt {
   void pull(unsigned module);
   void stop_pulling(unsigned module);
   void ask_again(unsigned module);
-  void do_without(unsigned module, Reason reason, const std::string& detail = {});
+  [[nodiscard]] std::uint32_t trains() const { return std::max(train_.count, 1U); }
+  [[nodiscard]] bool is_partial() const { return !(lacking_ | thinned_).empty(); }
+  void note_absence(unsigned module, const BlockGap& gap, bool is_new, std::uint32_t& not_kept);
+  void do_without(unsigned module, Reason reason);
+  void do_without(unsigned module, BlockGap others, std::span<const BlockGap> gaps);
   void abandon(Reason reason);
   void advance();
   void check_step_of_modules();
-  void recall_slip_of_lone_module();
+  void settle(std::vector<TrainStep> steps);
+  void label_pieces();
   void on_last_bytes(unsigned module);
-  void redo(ModulePiece piece);
-  void on_piece(unsigned module, std::optional<ModulePiece> piece);
+  void redo(BlockAssembly::Trains trains);
+  void on_piece(unsigned module, std::optional<BlockAssembly::Trains> trains);
   void hand_on_start(unsigned module);
   void hand_on(unsigned module);
   void advance_polling();
   void spare_laggard();
   void advance_pulling();
   void advance_processing();
+  void keep_chosen_frames();
   void advance_storing();
+  void give_verdict(const Layout& layout);
+  [[nodiscard]] bool awaits_stages() const;
 
   const Context& context_;
   TrainKey train_;
@@ -188,16 +202,18 @@ class Attempt {
   Instant started_;
   Stopwatch stopwatch_{context_.delivery.host, shape_.modules};
   Duration early_;  // A front-end with a fast clock offered the train so long before its trigger.
-  std::vector<Intake> intakes_;            // By module.
-  std::map<unsigned, Evidence> evidence_;  // By module, if the detector has its own IDs.
-  std::map<unsigned, TrainId> out_since_;  // As in Run::out_of_step.
-  std::optional<TrainId> lone_out_since_;  // Likewise, of the first module to be offered.
-  // Every piece carries this to storage, for whoever adopts the train. So none leaves before it is
-  // known.
-  std::optional<StepCheck> step_;
-  std::shared_ptr<Assembly> assembly_;
+  std::uint64_t step_;           // From one train's ID to the next.
+  std::vector<Intake> intakes_;  // By module.
+  MissingTrains missing_{trains()};
+  BlockStep evidence_;
+  // By train, and empty until every module has answered. Every piece carries this to storage, for
+  // whoever adopts the block. So none leaves before it is known.
+  std::vector<TrainStep> steps_;
+  std::vector<BlockTrain> stored_as_;  // Likewise.
+  std::shared_ptr<BlockAssembly> assembly_;
   std::shared_ptr<Delivery> delivery_;
-  std::shared_ptr<const Findings> findings_;  // From `storing` on.
+  // By train, from `storing` on. Null for one that no module has.
+  std::vector<std::shared_ptr<const Findings>> findings_;
   bool disowned_ = false;
 
   // Each module is in one of these five.
@@ -211,11 +227,9 @@ class Attempt {
   ModuleSet delayed_;     // Their front-ends have said "later".
   ModuleSet overflowed_;  // Their front-ends could not keep the fragment.
   ModuleSet stragglers_;  // Their overflow is no sign of an overload.
-  ModuleSet elsewhere_;   // They are sending trains, but had not got to this one.
-  ModuleCauses why_lacking_;
-  std::map<std::uint32_t, std::uint32_t> lost_packets_;  // By module.
+  ModuleSet thinned_;     // Their front-ends have let go of some trains, which a rival may have.
   Instant outbid_until_{};
-  unsigned least_modules_ = 1;  // Or as many as a stored attempt has.
+  unsigned least_modules_ = 0;  // As many as a stored attempt has.
   std::optional<Instant> first_bytes_at_;
   Instant last_whole_at_{};  // When a fragment's last bytes last came.
   std::optional<unsigned>

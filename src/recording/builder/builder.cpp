@@ -32,11 +32,16 @@ std::size_t offer_window(const Config& config) {
   return std::max(kLeast, 2 * ScheduleTimes(config).bunch * pieces);
 }
 
-Claim stored_claim(TrainKey train, ModuleSet present, unsigned module) {
+Claim stored_claim(TrainKey train, const Verdict& verdict, unsigned module) {
+  const ModuleSet present = verdict.present();
+  ModuleSet thinned;
+  for (const BlockGap& gap : verdict.block.gaps) {
+    if (was_let_go(gap)) thinned = thinned | gap.modules;
+  }
   return {.train = train,
           .stage = Claim::Stage::stored,
           .need = present.contains(module) ? Claim::Need::held : Claim::Need::lacking,
-          .whole = static_cast<std::uint8_t>(present.size())};
+          .whole = static_cast<std::uint8_t>((present - thinned).size())};
 }
 
 std::vector<TrainTimes> times_under_way(OpenAttempts& attempts) {
@@ -87,12 +92,7 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
       sender_(
           host,
           [this](NodeId node, const PieceKey& key, bool accepted) {
-            timer_.on_ended(node.index, key, accepted);
-            update({key.range.run, key.train}, [&](Attempt& attempt) {
-              if (!accepted && !attempt.is_refused())
-                attempts_.make_due({key.range.run, key.train});
-              attempt.on_transfer_ended(node.index, key, accepted);
-            });
+            on_transfer_ended(node.index, key, accepted);
           },
           offer_window(config)),
       meter_(host, config),
@@ -183,8 +183,7 @@ void Builder::on_link(NodeId peer, bool up) {
 void Builder::repeat_stored_claims(unsigned module) {
   std::vector<Claim> claims;
   verdicts_.for_each([&](TrainKey train, const Verdict& verdict) {
-    const ModuleSet present = verdict.present();
-    if (present.contains(module)) claims.push_back(stored_claim(train, present, module));
+    if (verdict.present().contains(module)) claims.push_back(stored_claim(train, verdict, module));
   });
   if (claims.empty()) return;
   const auto kept = std::max(static_cast<std::ptrdiff_t>(config_.detector.most_slots()),
@@ -238,7 +237,7 @@ void Builder::tend_attempts() {
 // An attempt's first claim has asked them all the same, so one that is back is heard.
 void Builder::spare_silent_frontends() {
   if (admission_.lacks_memory()) {
-    const auto trains = static_cast<Duration::rep>(attempts_.all().size() * config_.hall.builders);
+    const auto trains = static_cast<Duration::rep>(attempts_.trains() * config_.hall.builders);
     frontends_.on_full(trains * config_.detector.beat.period, attempts_.awaited());
   }
   for (const unsigned module : frontends_.spared().members()) {
@@ -333,16 +332,16 @@ void Builder::receive(unsigned module, const Offer& offer) {
     }
     if (offer.kind == Offer::Kind::answer) return;
     const Run* run = mirror_.catalog().find(offer.train.run);
-    if (run != nullptr) admission_.note_offer(*run);
+    if (run != nullptr) admission_.note_offer(*run, offer.train);
     const Quote present = admission_.quote();
-    if (run == nullptr || !can_build(*run, offer.train.train) || verdicts_.contains(offer.train) ||
+    if (run == nullptr || !can_build(*run, offer.train) || verdicts_.contains(offer.train) ||
         !admission_.can_promise(offer, present)) {
       ++declined_;
       host_.send(frontend_node(module), Decline{offer.train, present});
       quoted_.reset();
       return;
     }
-    begin_attempt(*run, offer.train.train, offer.kind == Offer::Kind::copy);
+    begin_attempt(*run, offer.train, offer.kind == Offer::Kind::copy);
     attempts_.note_keep(offer.keep);
     ++accepted_;
     log_.note_step(offer.train, offer.kind == Offer::Kind::copy ? "began to take a copy"
@@ -357,17 +356,26 @@ void Builder::receive(unsigned module, const Offer& offer) {
   update(offer.train, [&](Attempt& attempt) { attempt.on_offer(module, offer); });
 }
 
-void Builder::begin_attempt(const Run& run, TrainId train, bool is_copy) {
-  while (const std::optional<TrainKey> copy = admission_.copy_in_the_way(run)) {
+void Builder::begin_attempt(const Run& run, TrainKey train, bool is_copy) {
+  while (const std::optional<TrainKey> copy = admission_.copy_in_the_way(run, train)) {
     abandon(*copy, Reason::none);
   }
   if (attempts_.all().empty()) claimed_ = host_.now();
   host_.tick_within(kTick);
-  frontends_.on_attempt({run.id, train}, attempts_.awaited());
+  frontends_.on_attempt(train, attempts_.awaited());
   const std::optional<unsigned> module = admission_.straggler();
-  Attempt& attempt = attempts_.add({run.id, train}, Attempt(context_, run, train, is_copy),
-                                   admission_.memory_for(run));
+  Attempt& attempt = attempts_.add(train, Attempt(context_, run, train, is_copy),
+                                   admission_.memory_for(run, train));
   if (module) attempt.on_straggler(*module);
+}
+
+void Builder::on_transfer_ended(unsigned node, const PieceKey& key, bool accepted) {
+  timer_.on_ended(node, key, accepted);
+  const TrainKey train = attempts_.key_of(key);
+  update(train, [&](Attempt& attempt) {
+    if (!accepted && !attempt.is_refused()) attempts_.make_due(train);
+    attempt.on_transfer_ended(node, key, accepted);
+  });
 }
 
 void Builder::review(TrainKey train, const Attempt& attempt) {
@@ -414,8 +422,11 @@ void Builder::on_command(const Command& command) {
     if (is_track(decide->run)) return;
     const TrainKey train{decide->run, decide->verdict.train};
     if (decide->verdict.saved()) progress_.note(train, host_.now());
-    frontends_.on_saved(train, decide->verdict.present());
-    close(train);
+    frontends_.on_saved(decide->verdict.train_key(decide->run), decide->verdict.present());
+    for (const TrainKey closed : closed_by(*decide, attempts_.all().ordered(), mirror_.catalog())) {
+      drop(closed);
+    }
+    verdicts_.remove_closed(*decide);
   } else if (const auto* start = std::get_if<StartRun>(&command)) {
     if (mirror_.synced()) analyst_.set_geometry(start->settings.geometry);
   } else if (std::holds_alternative<StopRun>(command)) {
@@ -443,13 +454,15 @@ void Builder::follow_tuning() {
     if (is_too_late(train, open.attempt.id())) attempts_.change(train)->disown_result();
   }
   verdicts_.for_each([&](TrainKey train, Verdict& verdict) {
-    if (is_too_late(train, verdict.attempt)) verdict.result.reset();
+    if (!is_too_late(train, verdict.attempt)) return;
+    verdict.result.reset();
+    verdict.results.clear();
   });
   for (const TrainKey train : again) {
     close(train);
     const Run& run = *mirror_.catalog().find(train.run);
-    if (!can_build(run, train.train) || admission_.quote().room == Quote::Room::none) continue;
-    begin_attempt(run, train.train, false);
+    if (!can_build(run, train) || admission_.quote().room == Quote::Room::none) continue;
+    begin_attempt(run, train, false);
     send_claims(train);
   }
 }
@@ -460,12 +473,13 @@ void Builder::drop_closed(CatalogChange change) {
     drop(train);
 }
 
-bool Builder::can_build(const Run& run, TrainId train) {
+bool Builder::can_build(const Run& run, TrainKey train) {
   const RunSettings& settings = run.settings;
-  return settings.shape == config_.detector.shape &&
+  return settings.shape == config_.detector.shape && run.contains(train.train) &&
+         run.last_of(train) <= run.cell_last(train.train) &&
          (!settings.needs_constants() || constants_.find(settings.dark_run) != nullptr) &&
          (config_.detector.gives_train_ids() ||
-          train <= settings.beat.train_at(host_.wall() + kMostEarly));
+          run.last_of(train) <= settings.beat.train_at(host_.wall() + kMostEarly));
 }
 
 // Others take over the trains of a builder that does no work, so that none of them waits for long.
@@ -510,9 +524,9 @@ void Builder::send_claims(std::optional<TrainKey> only) {
       by_module[module].claims.push_back(claims[module]);
     }
   }
-  for (const auto& [train, present_modules] : verdicts_.take_news()) {
+  for (const auto& [train, verdict] : verdicts_.take_news()) {
     for (unsigned module = 0; module < modules(); ++module) {
-      by_module[module].claims.push_back(stored_claim(train, present_modules, module));
+      by_module[module].claims.push_back(stored_claim(train, *verdict, module));
     }
   }
   const bool is_news = !quoted_ || quoted_->room != present.room ||

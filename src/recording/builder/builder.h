@@ -15,7 +15,7 @@
 namespace trainline {
 
 // The node that gathers whole trains and stores them. Its Admission decides which of the
-// front-ends' offers it accepts. Each train that it accepts is an Attempt:
+// front-ends' offers it accepts. Each block that it accepts is an Attempt:
 //
 //   front-ends -> IncomingFragment -> Assembly  ->  Delivery  ->  VerdictQueue
 //                 checks              adds up,      sends to      proposes to the
@@ -40,7 +40,8 @@ class Builder : public Node {
   // Hands an event to the train's attempt, if it has one, and acts on what comes of it.
   template <class Event>
   void update(TrainKey train, Event&& event);
-  void begin_attempt(const Run& run, TrainId train, bool is_copy);
+  void begin_attempt(const Run& run, TrainKey train, bool is_copy);
+  void on_transfer_ended(unsigned node, const PieceKey& key, bool accepted);
   void review(TrainKey train, const Attempt& attempt);
   void tend_attempts();
   void drop(TrainKey train);
@@ -50,7 +51,7 @@ class Builder : public Node {
   void drop_closed(CatalogChange change);
   void follow_tuning();
 
-  [[nodiscard]] bool can_build(const Run& run, TrainId train);
+  [[nodiscard]] bool can_build(const Run& run, TrainKey train);
   [[nodiscard]] bool stalled();
   [[nodiscard]] bool is_behind();
   [[nodiscard]] unsigned modules() const { return config_.detector.shape.modules; }

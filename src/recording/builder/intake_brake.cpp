@@ -13,7 +13,8 @@ constexpr Duration kAveragedOver = 600ms;
 // The brake itself gives the loop some rest, which must not release it.
 constexpr double kSaturated = 0.8;
 constexpr double kRelieved = 0.5;
-constexpr double kHarmlessLine = 64;
+constexpr double kHarmlessLine = 64;  // In trains,
+constexpr double kShortestLine = 8;   // and in attempts.
 // Of the places that stored trains leave, this share is not filled again, so that the line shrinks.
 constexpr double kNotRefilled = 0.25;
 
@@ -39,7 +40,8 @@ void IntakeBrake::note_stored() {
 
 double IntakeBrake::ahead(std::size_t storing) const {
   if (!is_on()) return 0;
-  return std::max(0.0, static_cast<double>(storing) - std::max(tolerated_, kHarmlessLine));
+  const double harmless = std::max(kHarmlessLine / block_trains_, kShortestLine);
+  return std::max(0.0, static_cast<double>(storing) - std::max(tolerated_, harmless));
 }
 
 bool IntakeBrake::is_on() const { return is_saturated_ && host_.now() - stored_at_ < times_.lease; }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "protocol/node.h"
 #include "protocol/schedule_times.h"
@@ -21,6 +22,8 @@ class IntakeBrake {
   void on_tick(std::size_t storing, Duration wait);
   // No tick is due for now.
   void on_rest() { tick_due_ = Instant::max(); }
+  // Attempts have up to so many trains.
+  void note_block(std::uint64_t trains) { block_trains_ = static_cast<double>(trains); }
   void note_stored();
 
   // How many of them go before a new train.
@@ -32,6 +35,7 @@ class IntakeBrake {
   [[nodiscard]] bool is_on() const;
 
   Host& host_;
+  double block_trains_ = 1;
   ScheduleTimes times_;
   double busy_ = 0;       // The share of the last while in which the loop had work waiting.
   double tolerated_ = 0;  // So many trains may wait without counting.

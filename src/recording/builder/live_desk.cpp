@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 #include <ranges>
+#include <utility>
 
 #include "processing/calibration/constants.h"
 #include "processing/calibration/corrector.h"
@@ -54,10 +55,14 @@ Bytes render(const BuiltTrain& train, std::span<const std::uint32_t> positions) 
   for (unsigned module = 0; module < shape.modules; ++module) {
     const Bytes& piece = train.pieces[module];
     const std::optional<PieceIndex> index = read_piece_index(piece.span(), piece.size());
+    const std::span<const Chunk> chunks = index
+                                              ? std::span<const Chunk>(std::ranges::equal_range(
+                                                    index->chunks, train.offset, {}, &Chunk::train))
+                                              : std::span<const Chunk>();
     for (std::size_t i = 0; i < positions.size(); ++i) {
       const std::span out(
           reinterpret_cast<float*>(frames.data()) + (i * shape.modules + module) * pixels, pixels);
-      const Chunk* chunk = index ? &index->chunks.at(positions[i]) : nullptr;
+      const Chunk* chunk = positions[i] < chunks.size() ? &chunks[positions[i]] : nullptr;
       if (chunk != nullptr &&
           decode_chunk(piece.span().subspan(chunk->offset, chunk->size), stored)) {
         render_frame(train, module, *chunk, stored, out);
@@ -71,7 +76,7 @@ Bytes render(const BuiltTrain& train, std::span<const std::uint32_t> positions) 
 
 bool can_answer(const BuiltTrain& train, const FramesRequest& request) {
   const Shape& shape = train.recipe->settings.shape;
-  return request.train == train.live.train && request.positions.size() <= most_live_frames(shape) &&
+  return request.positions.size() <= most_live_frames(shape) &&
          live_frame_bytes(shape) <= kMostReplyBytes &&
          std::ranges::all_of(request.positions, [&](auto it) { return it < train.live.frames; });
 }
@@ -98,7 +103,7 @@ void LiveDesk::on_unlinked(NodeId viewer) {
 void LiveDesk::on_tick() {
   const Instant now = host_.now();
   std::erase_if(viewers_, [&](const auto& entry) { return now - entry.second.renewed > kLease; });
-  if (now - newest_at_ > kKeepNewestFor) newest_.reset();
+  if (now - newest_at_ > kKeepNewestFor) newest_.clear();
   answer_next();
 }
 
@@ -108,8 +113,11 @@ void LiveDesk::publish(std::shared_ptr<const BuiltTrain> train) {
     host_.send(id, train->live);
     keep |= viewer.watch.frames;
   }
-  if (!keep || (newest_ && newest_->live.train > train->live.train)) return;
-  newest_ = std::move(train);
+  const TrainId id = train->live.train;
+  const TrainId first = id - train->offset * train->recipe->settings.beat.step;
+  if (!keep || (!newest_.empty() && newest_first_ > first)) return;
+  if (std::exchange(newest_first_, first) != first) newest_.clear();
+  newest_[id] = std::move(train);
   newest_at_ = host_.now();
 }
 
@@ -136,24 +144,26 @@ std::map<NodeId, std::uint32_t> LiveDesk::groups() const {
 void LiveDesk::answer_next() {
   while (!rendering_ && !questions_.empty()) {
     const FramesRequest request = questions_.front().request;
-    if (!newest_ || !can_answer(*newest_, request)) {
+    const auto found = newest_.find(request.train);
+    const std::shared_ptr<const BuiltTrain> train =
+        found == newest_.end() ? nullptr : found->second;
+    if (!train || !can_answer(*train, request)) {
       host_.send(questions_.front().from, FramesReply{request.token});
       questions_.pop_front();
       continue;
     }
-    if (newest_->has_constants &&
-        !newest_->recipe->equip(newest_->live.modules, constants_, ConstantsLoader::Use::viewing)) {
+    if (train->has_constants &&
+        !train->recipe->equip(train->live.modules, constants_, ConstantsLoader::Use::viewing)) {
       return;
     }
     rendering_ = true;
     const auto frames = std::make_shared<Bytes>();
     std::vector<Spot> spots;
-    std::ranges::copy_if(newest_->spots, std::back_inserter(spots), [&](const Spot& spot) {
+    std::ranges::copy_if(train->spots, std::back_inserter(spots), [&](const Spot& spot) {
       return std::ranges::count(request.positions, spot.position) != 0;
     });
     host_.offload(
-        Host::Pool::read,
-        [frames, train = newest_, request] { *frames = render(*train, request.positions); },
+        Host::Pool::read, [frames, train, request] { *frames = render(*train, request.positions); },
         [this, frames, request, spots](const std::exception_ptr& /*error*/) {
           std::erase_if(questions_, [&](const Question& it) {
             const bool same =

@@ -16,9 +16,10 @@ struct BuiltTrain {
   LiveTrain live;
   std::vector<Bytes> pieces;  // By module, and empty if it is missing.
   std::vector<Spot> spots;
+  std::uint32_t offset = 0;  // In the block that those pieces are of.
 };
 
-// Serves viewers. It holds at most one train for them, briefly, and decodes frames off the loop.
+// Serves viewers. It holds at most one block for them, briefly, and decodes frames off the loop.
 class LiveDesk {
  public:
   LiveDesk(Host& host, ConstantsLoader& constants) : host_(host), constants_(constants) {}
@@ -50,7 +51,8 @@ class LiveDesk {
   Host& host_;
   ConstantsLoader& constants_;
   std::map<NodeId, Viewer> viewers_;
-  std::shared_ptr<const BuiltTrain> newest_;
+  std::map<TrainId, std::shared_ptr<const BuiltTrain>> newest_;  // The trains of one block,
+  TrainId newest_first_{};                                       // which begins here.
   Instant newest_at_{};
   std::deque<Question> questions_;
   bool rendering_ = false;

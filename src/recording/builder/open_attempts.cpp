@@ -38,11 +38,14 @@ void set_member(auto& set, const auto& key, bool was_in, bool is_in) {
 }  // namespace
 
 OpenAttempts::OpenAttempts(const Config& config)
-    : times_(config), keep_(config.detector.buffer), stretches_(config.detector.beat.step) {}
+    : times_(config),
+      keep_(config.detector.buffer),
+      step_(config.detector.beat.step),
+      stretches_(step_) {}
 
 Attempt& OpenAttempts::add(TrainKey train, Attempt attempt, std::uint64_t memory) {
   all_.try_emplace(train, Open{std::move(attempt), memory});
-  stretches_.set(train, {});
+  count_trains(train, 1);
   make_due(train);
   return *change(train);
 }
@@ -52,8 +55,31 @@ void OpenAttempts::erase(TrainKey train) {
   untold_.erase(train);
   timeouts_.cancel(train);
   claims_.cancel(train);
-  stretches_.erase(train);
+  count_trains(train, -1);
   all_.erase(train);
+}
+
+void OpenAttempts::count_trains(TrainKey block, int sign) {
+  for (std::uint32_t offset = 0; offset < std::max(block.count, 1U); ++offset) {
+    const TrainKey train{block.run, block.train + offset * step_};
+    const int* before = stretches_.find(train);
+    if (const int count = (before == nullptr ? 0 : *before) + sign; count == 0) {
+      stretches_.erase(train);
+    } else {
+      stretches_.set(train, count);
+    }
+    trains_ += sign;
+  }
+}
+
+TrainKey OpenAttempts::key_of(const PieceKey& piece) const {
+  const TrainKey single{piece.range.run, piece.train};
+  if (all_.contains(single) && all_.at(single).attempt.id() == piece.attempt) return single;
+  for (auto it = all_.ordered().lower_bound(single);
+       it != all_.end() && it->first.run == single.run && it->first.train == single.train; ++it) {
+    if (it->second.attempt.id() == piece.attempt) return it->first;
+  }
+  return single;
 }
 
 Attempt* OpenAttempts::change(TrainKey train) {

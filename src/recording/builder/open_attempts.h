@@ -6,7 +6,6 @@
 #include <optional>
 #include <set>
 #include <utility>
-#include <variant>
 #include <vector>
 
 #include "builder/attempt.h"
@@ -65,6 +64,10 @@ class OpenAttempts {
   // Null if there is none. The caller may change it, until its next call of another method.
   Attempt* change(TrainKey train);
   [[nodiscard]] const IndexedMap<TrainKey, Open>& all() const { return all_; }
+  // Of the attempt that made the piece, or else of one that might have.
+  [[nodiscard]] TrainKey key_of(const PieceKey& piece) const;
+  // In all of their blocks.
+  [[nodiscard]] std::size_t trains() const { return trains_; }
 
   [[nodiscard]] Load load();
   // Those that have yet to get this module or to do without it.
@@ -90,6 +93,7 @@ class OpenAttempts {
   [[nodiscard]] double backlog_through(TrainKey train);
   [[nodiscard]] bool is_queued(TrainKey train);
   [[nodiscard]] bool has_left_buffers(const Open& open) const;
+  void count_trains(TrainKey block, int sign);
   void catch_up();
   void list(TrainKey train, Open& open, const Listing& listing);
   void count(const Listing& listing, int sign);
@@ -104,7 +108,9 @@ class OpenAttempts {
   std::optional<TrainKey> unswept_;  // All from this one on are due too.
   Agenda<TrainKey> claims_;
   std::set<TrainKey> untold_;  // Old attempts with a change that has yet to be claimed.
-  Stretches<std::monostate> stretches_;
+  std::uint64_t step_;
+  Stretches<int> stretches_;  // How many attempts have each train.
+  std::size_t trains_ = 0;
 
   std::map<Listing::Line, RankedSet<TrainKey>> lines_;
   RankedSet<PullKey> pulling_;  // Those with a backlog.

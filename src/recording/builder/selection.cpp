@@ -39,7 +39,7 @@ std::vector<FrameReason> choose_frames(const RunSettings& settings, const LiveTr
 
 std::string annex_for(const RunSettings& settings, const Tuning& tuning,
                       const FrameResults& decided, std::vector<Spot> spots,
-                      const FragmentSummary& summary) {
+                      const TrainSummary& summary) {
   if (!settings.has_frame_notes()) return {};
   std::vector<std::uint16_t> audited;
   std::vector<std::span<const std::byte>> originals;

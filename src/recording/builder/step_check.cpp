@@ -98,23 +98,14 @@ bool is_after_jump(const std::map<unsigned, Evidence>& fragments, ModuleSet good
   return has_jumped && good.size() > 1;
 }
 
-// Packets can be late but never early, so of two in the middle the earlier counts.
-void measure_time(const DetectorConfig& detector, const std::map<unsigned, Evidence>& fragments,
-                  StepCheck& check) {
-  std::vector<WallTime> sure;
-  std::vector<WallTime> doubtful;
+void add_time(const DetectorConfig& detector, const std::map<unsigned, Evidence>& fragments,
+              StepCheck& check) {
+  std::vector<const Evidence*> counted;
   for (const auto& [module, it] : fragments) {
-    if (!check.good.empty() && !check.good.contains(module)) continue;
-    (it.is_time_doubtful ? doubtful : sure).push_back(it.triggered_at);
+    if (check.good.empty() || check.good.contains(module)) counted.push_back(&it);
   }
-  std::vector<WallTime>& times = sure.empty() ? doubtful : sure;
-  std::ranges::sort(times);
-  check.triggered_at = times[(times.size() - 1) / 2];
-  const auto agreeing = std::ranges::count_if(times, [&](WallTime it) {
-    return abs(it - check.triggered_at) <= std::max(detector.arrivals_within(), kUsualJitter);
-  });
-  const bool is_sure = !sure.empty() && !check.good.empty() && 2 * agreeing > std::ssize(times);
-  check.time_quality = is_sure ? TimeQuality::measured : TimeQuality::doubtful;
+  std::tie(check.triggered_at, check.time_quality) = measure_time(detector, counted);
+  if (check.good.empty()) check.time_quality = TimeQuality::doubtful;
 }
 
 StepCheck compare(const DetectorConfig& detector, const std::map<unsigned, Evidence>& fragments) {
@@ -133,11 +124,29 @@ StepCheck compare(const DetectorConfig& detector, const std::map<unsigned, Evide
     }
   }
   check.is_after_jump = is_after_jump(fragments, check.good);
-  measure_time(detector, fragments, check);
+  add_time(detector, fragments, check);
   return check;
 }
 
 }  // namespace
+
+// Packets can be late but never early, so of two in the middle the earlier counts.
+std::pair<WallTime, TimeQuality> measure_time(const DetectorConfig& detector,
+                                              std::span<const Evidence* const> fragments) {
+  const bool are_doubtful = std::ranges::all_of(fragments, &Evidence::is_time_doubtful);
+  std::vector<WallTime> times;
+  times.reserve(fragments.size());
+  for (const Evidence* it : fragments) {
+    if (are_doubtful || !it->is_time_doubtful) times.push_back(it->triggered_at);
+  }
+  std::ranges::sort(times);
+  const WallTime middle = times[(times.size() - 1) / 2];
+  const Duration within = std::max(detector.arrivals_within(), kUsualJitter);
+  const auto agreeing =
+      std::ranges::count_if(times, [&](WallTime it) { return abs(it - middle) <= within; });
+  const bool is_sure = !are_doubtful && 2 * agreeing > std::ssize(times);
+  return {middle, is_sure ? TimeQuality::measured : TimeQuality::doubtful};
+}
 
 StepCheck check_step(const DetectorConfig& detector, const std::map<unsigned, Evidence>& fragments,
                      CheckedBy checked_by) {
@@ -154,7 +163,7 @@ StepCheck check_step(const DetectorConfig& detector, const std::map<unsigned, Ev
     check.failures[module] = fmt::format(
         "module {} no longer gives timestamps; a new run takes its trains as unverified", module);
   }
-  measure_time(detector, fragments, check);
+  add_time(detector, fragments, check);
   return check;
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <string>
+#include <utility>
 
 #include "config/detector_config.h"
 #include "protocol/messages/evidence.h"
@@ -36,5 +38,9 @@ struct StepCheck {
 // good.
 StepCheck check_step(const DetectorConfig& detector, const std::map<unsigned, Evidence>& fragments,
                      CheckedBy checked_by = CheckedBy::nothing);
+
+// When the train of these fragments was triggered, if they are in step.
+std::pair<WallTime, TimeQuality> measure_time(const DetectorConfig& detector,
+                                              std::span<const Evidence* const> fragments);
 
 }  // namespace trainline

@@ -19,6 +19,11 @@ constexpr Duration kShortestStep = 20ms;
 // did.
 constexpr int kLagFactor = 3;
 
+// Whole cells take turns one after another, and so do the smaller blocks of slow triggers.
+std::uint64_t turn_in(const Run& run, TrainId first) {
+  return run.cell_of(first) + (first - run.cell_first(first)) / run.step();
+}
+
 }  // namespace
 
 Delivery::Delivery(const Context& context, const RunSettings& settings, PieceKey first,
@@ -27,7 +32,7 @@ Delivery::Delivery(const Context& context, const RunSettings& settings, PieceKey
       settings_(context.view.rule_for(settings)),
       first_(first),
       max_piece_(piece_bytes.value_or(largest_piece(settings))),
-      number_(context.view.run(first.range.run)->trains_before(first.train)) {
+      number_(turn_in(*context.view.run(first.range.run), first.train)) {
   choose_layout();
 }
 
@@ -339,7 +344,8 @@ void Delivery::offer(unsigned node, Part part, Outgoing& piece) {
       .frames = frames_,
       .modules = part.kind == Part::Kind::parity && piece.whole ? present_.value() : ModuleSet{},
       .triggered_at = triggered_at_,
-      .out_of_step = out_of_step_};
+      .out_of_step = out_of_step_,
+      .block = block_};
   context_.sender.offer(node, {info, max_piece_, piece.whole}, piece.bytes);
 }
 

@@ -28,7 +28,8 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
     const Config& config;
   };
 
-  // `first` names the attempt; its part does not matter. A track's piece has a size of its own.
+  // `first` names the attempt; its part does not matter. The piece of a track or a block has a size
+  // of its own.
   Delivery(const Context& context, const RunSettings& settings, PieceKey first,
            std::optional<std::size_t> piece_bytes = std::nullopt);
 
@@ -41,6 +42,8 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
     triggered_at_ = time;
     out_of_step_ = std::move(out_of_step);
   }
+  // Likewise: what the attempt knows of the trains of its block.
+  void set_block(TrainBlock block) { block_ = std::move(block); }
   void withdraw(unsigned module);
   // While it is held back it sends nothing, and only keeps the pieces.
   void hold_back(bool held);
@@ -115,7 +118,8 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   std::uint32_t frames_ = settings_.frames();
   WallTime triggered_at_{};
   FrameHeaders out_of_step_;
-  std::uint64_t number_;        // Of the train, within its run.
+  TrainBlock block_;
+  std::uint64_t number_;        // Its turn in the table.
   std::uint32_t revision_ = 0;  // Of the table that the layout follows.
   StorageSet behind_;
   std::map<unsigned, Refusals> refusals_;  // By node, until it accepts a piece.

@@ -37,9 +37,9 @@ class DispatcherScript : public testing::Test, private Host {
   void read_out(unsigned train) {
     print(fmt::format("reads out train {}", train));
     const std::uint32_t size = config_.detector.shape.fragment_bytes();
-    EncodedFrames frame{
-        {Bytes::copy_of(std::string(size, 'x'))}, {{.size = size}}, {{.bytes = size}}};
-    buffer.admit(key(train), EncodedFragment({}, 0, {&frame, 1}), false);
+    const EncodedTrain frame{
+        {Bytes::copy_of(std::string(size, 'x'))}, {{.size = size}}, {.frames = {{.bytes = size}}}};
+    buffer.admit(key(train), EncodedFragment(frame), false);
     dispatcher.on_readout(key(train), buffer.expect(key(train)));
   }
 

@@ -13,7 +13,6 @@ using Progress = IncomingFragment::Progress;
 
 constexpr Shape kShape{.modules = 2, .frames = 20, .rows = 128, .cols = 256};
 constexpr TrainId kTrain{77};
-constexpr IncomingFragment::Label kLabel{kTrain, 1, kShape, kShape.frames};
 
 class Module : public testing::Test {
  protected:
@@ -39,14 +38,14 @@ class Module : public testing::Test {
             .audited_per_million = kMillion / 4};
   }
   // As three jobs would make it.
-  [[nodiscard]] EncodedFragment encode(const ModuleRecipe& how) const {
+  [[nodiscard]] EncodedTrain encode(const ModuleRecipe& how, TrainId train = kTrain) const {
     const ModuleEncoder encoder(how, constants);
     std::vector<EncodedFrames> parts;
     for (const auto& [first, count] : {std::pair(0U, 1U), {1, 17}, {18, 2}}) {
-      const ReadFrames some{kTrain, first, std::span(frames).subspan(first, count)};
+      const ReadFrames some{train, first, std::span(frames).subspan(first, count)};
       parts.push_back(encoder.encode({&some, 1}).at(0));
     }
-    return encoder.join(kTrain, parts);
+    return encoder.gather(train, parts);
   }
   static std::string all_of(const EncodedFragment& fragment) {
     std::string all;
@@ -54,7 +53,8 @@ class Module : public testing::Test {
     return all;
   }
   static IncomingFragment incoming(const EncodedFragment& fragment,
-                                   const IncomingFragment::Label& label = kLabel) {
+                                   const IncomingFragment::Label& label = {kTrain, 1, kShape,
+                                                                           kShape.frames}) {
     return {label, fragment.summary_bytes(), fragment.summary_crc(),
             static_cast<std::uint32_t>(fragment.size())};
   }
@@ -85,7 +85,7 @@ TEST_F(Module, EachFormHoldsItsPixelsAndTheSummariesHaveTheCorrectorsSums) {
   for (const Processing form : {Processing::raw, Processing::offset, Processing::photons}) {
     const ModuleRecipe how = recipe(form);
     const Corrector corrector(kShape, 1, constants, form, how.conversion, how.tuning);
-    const ModulePiece piece = piece_of(encode(how), kLabel);
+    const ModulePiece piece = piece_of(encode(how), kShape);
     EXPECT_EQ(piece.index.constants_crc, form == Processing::raw ? 0U : 55U);
     const std::vector<Pixels> stored = pixels_in(piece);
     for (unsigned at = 0; at < kShape.frames; ++at) {
@@ -116,7 +116,7 @@ TEST_F(Module, UnjudgedFramesAreFinishedAsTheFrontEndWouldHave) {
     for (const bool has_constants : {false, true}) {
       ModuleRecipe hasty = recipe(form);
       if (!has_constants) hasty.constants_crc.reset();
-      const ModulePiece unjudged = piece_of(encode(hasty.unjudged()), kLabel);
+      const ModulePiece unjudged = piece_of(encode(hasty.unjudged()), kShape);
       EXPECT_NE(unjudged.summary.form, Processing::photons);
       EXPECT_FALSE(unjudged.summary.basis);
       std::vector<std::int16_t> corrected(expected.size());
@@ -133,7 +133,7 @@ TEST_F(Module, UnjudgedFramesAreFinishedAsTheFrontEndWouldHave) {
 
 TEST_F(Module, ALosslessFragmentGivesItsFramesBack) {
   const ModuleEncoder encoder(recipe(Processing::offset), constants);
-  const auto back = encoder.restore(kTrain, kShape.frames, encode(encoder.recipe()));
+  const auto back = encoder.restore(encode(encoder.recipe()));
   EXPECT_TRUE(std::ranges::equal(back, frames, [](const ReadFrame& one, const ReadFrame& other) {
     return one.words.text() == other.words.text() && one.cell == other.cell;
   }));
@@ -141,10 +141,10 @@ TEST_F(Module, ALosslessFragmentGivesItsFramesBack) {
 
 TEST_F(Module, CountsAndFramesOfOtherOffsetsAreNotTakenForRawOnes) {
   const ModuleEncoder builder(recipe(Processing::offset), constants);
-  EXPECT_FALSE(builder.redo(piece_of(encode(recipe(Processing::photons)), kLabel)));
+  EXPECT_FALSE(builder.redo(piece_of(encode(recipe(Processing::photons)), kShape)));
   ModuleRecipe other = recipe(Processing::offset);
   other.constants_crc = 56;
-  EXPECT_FALSE(builder.redo(piece_of(encode(other), kLabel)));
+  EXPECT_FALSE(builder.redo(piece_of(encode(other), kShape)));
 }
 
 TEST_F(Module, TheBasisChangesWithWhateverChangesASummary) {
@@ -166,7 +166,7 @@ TEST_F(Module, TheBasisChangesWithWhateverChangesASummary) {
 }
 
 TEST_F(Module, AFragmentMayBeCutAnywhereAndLandsInPlace) {
-  const EncodedFragment sent = encode(recipe(Processing::raw));
+  const EncodedFragment sent(encode(recipe(Processing::raw)));
   const std::string all = all_of(sent);
   for (const std::size_t step : {7, 4097, 1 << 30}) {
     IncomingFragment fragment = incoming(sent);
@@ -181,12 +181,12 @@ TEST_F(Module, AFragmentMayBeCutAnywhereAndLandsInPlace) {
     }
     ASSERT_EQ(progress, Progress::whole);
     EXPECT_LE(without_landing, 1U);
-    EXPECT_TRUE(pixels_in(fragment.take()) == read);
+    EXPECT_TRUE(pixels_in(fragment.take().at(0)) == read);
   }
 }
 
 TEST_F(Module, AChangedBitIsFoundAndNoByteFromItsFrameOnIsHandedOn) {
-  const EncodedFragment sent = encode(recipe(Processing::raw));
+  const EncodedFragment sent(encode(recipe(Processing::raw)));
   const std::string all = all_of(sent);
   for (const std::size_t at : {std::size_t{0}, std::size_t{sent.summary_bytes()} - 1,
                                std::size_t{sent.summary_bytes()}, all.size() / 2, all.size() - 1}) {
@@ -198,12 +198,12 @@ TEST_F(Module, AChangedBitIsFoundAndNoByteFromItsFrameOnIsHandedOn) {
     EXPECT_LT(at - fragment.received(), kShape.frame_bytes());
     EXPECT_TRUE(all.substr(sent.summary_bytes()).starts_with(fragment.checked_bytes().text()));
     ASSERT_EQ(fragment.add(Bytes::copy_of(all.substr(fragment.received()))), Progress::whole);
-    EXPECT_TRUE(pixels_in(fragment.take()) == read);
+    EXPECT_TRUE(pixels_in(fragment.take().at(0)) == read);
   }
 }
 
 TEST_F(Module, AFragmentOfAnotherTrainModuleOrLengthIsRefused) {
-  const EncodedFragment sent = encode(recipe(Processing::raw));
+  const EncodedFragment sent(encode(recipe(Processing::raw)));
   for (const IncomingFragment::Label& label : {IncomingFragment::Label{kTrain + 1, 1, kShape, 20},
                                                {kTrain, 0, kShape, 20},
                                                {kTrain, 1, kShape, 19}}) {
@@ -212,16 +212,78 @@ TEST_F(Module, AFragmentOfAnotherTrainModuleOrLengthIsRefused) {
 }
 
 TEST_F(Module, ACutPieceKeepsTheChecksumsOfItsEncoding) {
-  ModulePiece piece = piece_of(encode(recipe(Processing::raw)), kLabel);
+  ModulePiece piece = piece_of(encode(recipe(Processing::raw)), kShape);
   ModulePiece spoilt = piece;
   const std::vector<std::uint32_t> kept{2, 3, 19};
-  piece.keep_only(kept, "notes");
+  piece.keep_only(kept);
+  repack({&piece, 1}, "notes");
   EXPECT_TRUE(pixels_in(piece) == (std::vector{read[2], read[3], read[19]}));
-  EXPECT_EQ(piece.index.annex_in(piece.bytes).text(), "notes");
+  const PieceIndex index = read_piece_index(piece.bytes.span(), piece.bytes.size()).value();
+  EXPECT_EQ(index.annex_in(piece.bytes).text(), "notes");
 
   spoilt.bytes.data()[spoilt.index.chunks[3].offset + 9] ^= std::byte{1};
-  spoilt.keep_only(kept, "notes");
+  spoilt.keep_only(kept);
+  repack({&spoilt, 1}, "notes");
   EXPECT_NE(spoilt.crc, crc32c(spoilt.bytes.span()));
+}
+
+TEST_F(Module, ABlockOfTrainsInSeveralFormsBecomesOnePiece) {
+  const ModuleEncoder builder(recipe(Processing::offset), constants);
+  const EncodedTrain raw = encode(recipe(Processing::raw).unjudged(), kTrain + 3);
+  std::ranges::reverse(read);
+  for (unsigned at = 0; at < kShape.frames; ++at) frames[at].words = bytes_of(read[at]);
+  const EncodedTrain judged = encode(builder.recipe(), kTrain + 9);
+  const EncodedFragment sent(kTrain, 3, std::array{&raw, &judged});
+
+  IncomingFragment fragment = incoming(sent, {kTrain, 1, kShape, kShape.frames, {1, 3}, 3});
+  ASSERT_EQ(fragment.add(Bytes::copy_of(all_of(sent))), Progress::whole);
+  std::vector<ModulePiece> trains = fragment.take();
+  ASSERT_EQ(trains.size(), 2U);
+  EXPECT_EQ(trains[0].summary.form, Processing::raw);
+  EXPECT_EQ(trains[1].summary.basis, builder.basis());
+  trains[0] = builder.redo(trains[0]).value();
+  repack(trains);
+
+  const Bytes& piece = trains[0].bytes;
+  const PieceIndex index = read_piece_index(piece.span(), piece.size()).value();
+  EXPECT_EQ(index.constants_crc, 55U);
+  ASSERT_EQ(index.chunks.size(), 2 * kShape.frames);
+  EXPECT_EQ(index.chunks[kShape.frames - 1].train, 1U);
+  EXPECT_EQ(index.chunks[kShape.frames].train, 3U);
+  const std::vector<Pixels> stored = pixels_in(trains[1]);
+  EXPECT_TRUE(std::ranges::equal(std::span(stored).last(kShape.frames),
+                                 pixels_in(piece_of(judged, kShape))));
+  EXPECT_TRUE(std::ranges::equal(std::span(stored).first(kShape.frames),
+                                 pixels_in(builder.redo(piece_of(raw, kShape)).value())));
+}
+
+TEST_F(Module, ABlockOfOtherTrainsThanWereOfferedIsRefused) {
+  const EncodedTrain one = encode(recipe(Processing::raw), kTrain);
+  const EncodedTrain other = encode(recipe(Processing::raw), kTrain + 2);
+  const EncodedFragment sent(kTrain, 1, std::array{&one, &other});
+  for (const std::vector<std::uint32_t>& offsets : {std::vector{0U, 1U}, {1, 2}, {0, 1, 2}, {0}}) {
+    IncomingFragment fragment = incoming(sent, {kTrain, 1, kShape, kShape.frames, offsets});
+    EXPECT_EQ(fragment.add(Bytes::copy_of(all_of(sent))), Progress::unfit);
+  }
+}
+
+TEST(Fragments, SmallTrainsAreSentTogetherFromAnyByteOn) {
+  constexpr Shape kSmall{.modules = 1, .frames = 1, .rows = 32, .cols = 64};
+  const ModuleEncoder encoder({.shape = kSmall}, {});
+  std::vector<EncodedTrain> trains;
+  for (unsigned at = 0; at < 64; ++at) {
+    const ReadFrame frame{bytes_of(gaussian_pixels(kSmall.frame_pixels(), 5000, 40, at))};
+    const ReadFrames all{kTrain + at, 0, {&frame, 1}};
+    std::vector<EncodedFrames> parts = encoder.encode({&all, 1});
+    trains.push_back(encoder.gather(all.train, parts));
+  }
+  std::vector<const EncodedTrain*> block;
+  for (const EncodedTrain& train : trains) block.push_back(&train);
+  const EncodedFragment sent(kTrain, 1, block);
+  const Bytes piece = sent.slice(sent.summary_bytes(), sent.size());
+  ASSERT_EQ(sent.summary_bytes() + piece.size(), sent.size());
+  EXPECT_EQ(read_piece_index(piece.span(), piece.size()).value().chunks.back().train, 63U);
+  EXPECT_EQ(sent.slice(sent.summary_bytes() + 777, 9001).text(), piece.text().substr(777, 9001));
 }
 
 }  // namespace

@@ -550,8 +550,7 @@ bool Digitizer::try_to_place(Waiting& waiting, std::optional<RunId> asking) {
     }
     waiting.train.run = run->id;
     if (const auto encoded = std::exchange(waiting.encoded, std::nullopt)) {
-      waiting.train.frames =
-          encoded->encoder->restore(train, waiting.train.pattern.frames, encoded->fragment);
+      waiting.train.frames = encoded->encoder->restore(encoded->frames);
     }
     Evidence evidence = waiting.entry.evidence;
     const Share& share = shares_.at(window.run);
@@ -624,12 +623,12 @@ std::shared_ptr<const ModuleEncoder> Digitizer::encoder_for(TrainKey train, Dura
 
 void Digitizer::on_encoded(TrainKey train, EncodingQueue::Encoded encoded,
                            const Evidence& evidence) {
-  encoded_bytes_ += encoded.fragment.size();
+  EncodedFragment fragment(encoded.frames);
+  encoded_bytes_ += fragment.size();
   if (encoded.encoder->recipe().form != Processing::photons) let_go_of_frames(train, encoded);
   if (!lacks(train)) return;
   const bool catching_up = host_.now() - behind_at_ < detector_.buffer / 2;
-  const bool needs_tending =
-      buffer_.admit(train, std::move(encoded.fragment), catching_up, evidence);
+  const bool needs_tending = buffer_.admit(train, std::move(fragment), catching_up, evidence);
   if (catching_up && was_announced_too_late(train)) buffer_.note_late_run();
   if (needs_tending) finished_(train);
 }

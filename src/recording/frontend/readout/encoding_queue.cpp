@@ -90,7 +90,7 @@ void EncodingQueue::finish(Job& job) {
     begun_.pop_front();
     keys_.erase(train->key);
     hooks_.encoded(train->key,
-                   {train->encoder->join(train->key.train, train->parts), train->encoder},
+                   {train->encoder->gather(train->key.train, train->parts), train->encoder},
                    train->evidence);
   }
 }

@@ -17,7 +17,7 @@ namespace trainline {
 class EncodingQueue {
  public:
   struct Encoded {
-    EncodedFragment fragment;
+    EncodedTrain frames;
     std::shared_ptr<const ModuleEncoder> encoder;
   };
   struct Hooks {

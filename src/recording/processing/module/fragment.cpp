@@ -1,8 +1,9 @@
 #include "processing/module/fragment.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
-#include <iterator>
+#include <utility>
 
 #include "base/crc.h"
 #include "base/fields.h"
@@ -15,35 +16,71 @@ namespace {
 // Each segment is sent in a message of its own, which costs as much as copying this.
 constexpr std::size_t kWorthSegments = 64 << 10;
 
-Bytes joined(std::span<const Bytes> segments, std::size_t size) {
-  Bytes all = Bytes::allocate(size);
-  std::byte* next = all.data();
-  for (const Bytes& segment : segments) next = std::ranges::copy(segment.span(), next).out;
+}  // namespace
+
+std::size_t EncodedTrain::size() const {
+  constexpr std::size_t kForTrain = 48;  // In the summary and the index, as is the next.
+  constexpr std::size_t kForFrame = 24;
+  std::size_t all = kForTrain + kForFrame * summary.frames.size();
+  for (const FrameSummary& frame : summary.frames) {
+    all += frame.bytes + frame.original.size() + frame.spots.size() * sizeof(Spot);
+  }
   return all;
 }
 
-}  // namespace
-
-void ModulePiece::keep_only(std::span<const std::uint32_t> positions, std::string_view annex) {
-  bytes = cut_piece(bytes, index, positions, annex);
-  crc = 0;
-  std::size_t summed = 0;
-  for (const std::uint32_t position : positions) {
-    const FrameSummary& frame = summary.frames.at(position);
-    crc = join_crc32c(crc, frame.crc, frame.bytes);
-    summed += frame.bytes;
-  }
-  crc = crc32c(bytes.span().subspan(summed), crc);
+void ModulePiece::keep_only(std::span<const std::uint32_t> rising_positions) {
+  std::erase_if(index.chunks, [&](const Chunk& chunk) {
+    return !std::ranges::binary_search(rising_positions, chunk.position);
+  });
 }
 
-EncodedFragment::EncodedFragment(FragmentSummary summary, std::uint32_t constants_crc,
-                                 std::span<EncodedFrames> parts)
+void repack(std::span<ModulePiece> trains, std::string_view annex) {
+  PieceIndex all{.constants_crc = trains.front().index.constants_crc,
+                 .annex_bytes = static_cast<std::uint32_t>(annex.size())};
+  std::size_t size = annex.size();
+  for (const ModulePiece& train : trains) {
+    check(train.index.constants_crc == all.constants_crc, "a piece has one set of constants");
+    all.chunks.insert(all.chunks.end(), train.index.chunks.begin(), train.index.chunks.end());
+    for (const Chunk& chunk : train.index.chunks) size += chunk.size;
+  }
+  const Bytes index = encode_index(all);
+  const Bytes piece = Bytes::allocate(size + index.size());
+  std::uint32_t end = 0;
+  std::uint32_t crc = 0;
+  for (ModulePiece& train : trains) {
+    for (Chunk& chunk : train.index.chunks) {
+      std::memcpy(piece.data() + end, train.bytes.data() + chunk.offset, chunk.size);
+      crc = join_crc32c(crc, train.summary.frames.at(chunk.position).crc, chunk.size);
+      chunk.offset = std::exchange(end, end + chunk.size);
+    }
+  }
+  std::ranges::copy(index.span(),
+                    std::ranges::copy(std::as_bytes(std::span(annex)), piece.data() + end).out);
+  crc = crc32c(piece.span().subspan(end), crc);
+  for (ModulePiece& train : trains) {
+    train.bytes = piece;
+    train.crc = crc;
+  }
+}
+
+EncodedFragment::EncodedFragment(TrainId first, std::uint64_t step,
+                                 std::span<const EncodedTrain* const> trains)
     : segments_(1) {
-  PieceIndex index{.constants_crc = constants_crc};
-  for (EncodedFrames& part : parts) {
-    std::ranges::move(part.segments, std::back_inserter(segments_));
-    std::ranges::move(part.chunks, std::back_inserter(index.chunks));
-    std::ranges::move(part.summaries, std::back_inserter(summary.frames));
+  check(!trains.empty(), "a fragment has a train");
+  FragmentSummary summary;
+  PieceIndex index{.constants_crc = trains.front()->summary.constants_crc};
+  summary.trains.reserve(trains.size());
+  index.chunks.reserve(trains.size() * trains.front()->chunks.size());
+  for (const EncodedTrain* train : trains) {
+    const TrainId id = train->summary.train;
+    check(id >= first && (id - first) % step == 0 && (id - first) / step < kMostBlockTrains &&
+              (summary.trains.empty() || id > summary.trains.back().train),
+          "a fragment's trains are of its block, and rise");
+    summary.trains.push_back(train->summary);
+    segments_.insert(segments_.end(), train->segments.begin(), train->segments.end());
+    for (const Chunk& chunk : train->chunks) {
+      index.chunks.emplace_back(chunk).train = (id - first) / step;
+    }
   }
   segments_.push_back(encode_index(index));
   summary.index_bytes = segments_.back().size();
@@ -52,42 +89,66 @@ EncodedFragment::EncodedFragment(FragmentSummary summary, std::uint32_t constant
   summary_bytes_ = segments_.front().size();
   summary_crc_ = crc32c(segments_.front().span());
 
-  const std::size_t all = summary_bytes_ + summary.piece_bytes();
-  check(all <= UINT32_MAX, "a fragment is under 4 GiB");
-  if (all < kWorthSegments) segments_ = {joined(segments_, all)};
+  check(summary_bytes_ + summary.piece_bytes() <= UINT32_MAX, "a fragment is under 4 GiB");
+  ends_.reserve(segments_.size());
   for (const Bytes& segment : segments_) ends_.push_back(size() + segment.size());
 }
 
+EncodedFragment::EncodedFragment(const EncodedTrain& single)
+    : EncodedFragment(single.summary.train, 1, std::array{&single}) {}
+
+// The summary of a large fragment goes alone, so that the rest can land in its place.
 Bytes EncodedFragment::slice(std::size_t offset, std::size_t most) const {
   check(offset < size(), "a slice begins inside its fragment");
-  const auto end = std::ranges::upper_bound(ends_, offset);
-  const Bytes& segment = segments_[end - ends_.begin()];
-  const std::size_t rest = *end - offset;
-  return segment.slice(segment.size() - rest, std::min(most, rest));
+  const std::size_t first = std::ranges::upper_bound(ends_, offset) - ends_.begin();
+  const auto is_small = [&](std::size_t at) {
+    return at < segments_.size() && segments_[at].size() < kWorthSegments &&
+           (at != 0 || size() < kWorthSegments);
+  };
+  std::size_t last = first;
+  while (is_small(last) && is_small(last + 1) && ends_[last] - offset < most) ++last;
+  const std::size_t size = std::min<std::size_t>(most, ends_[last] - offset);
+  std::size_t within = segments_[first].size() - (ends_[first] - offset);
+  if (last == first) return segments_[first].slice(within, size);
+
+  Bytes together = Bytes::allocate(size);
+  for (std::size_t at = first, done = 0; at <= last; ++at) {
+    const auto rest = segments_[at].span().subspan(std::exchange(within, 0));
+    const std::size_t part = std::min(rest.size(), size - done);
+    std::ranges::copy(rest.first(part), together.data() + done);
+    done += part;
+  }
+  return together;
 }
 
-IncomingFragment::IncomingFragment(const Label& label, std::uint32_t summary_bytes,
+IncomingFragment::IncomingFragment(Label label, std::uint32_t summary_bytes,
                                    std::uint32_t summary_crc, std::uint32_t size)
-    : label_(label), summary_bytes_(summary_bytes), summary_crc_(summary_crc), size_(size) {
+    : label_(std::move(label)),
+      summary_bytes_(summary_bytes),
+      summary_crc_(summary_crc),
+      size_(size) {
   check(0 < summary_bytes && summary_bytes < size, "a fragment has a summary and a piece");
+  check(label_.frames > 0 && !label_.offsets.empty(), "a fragment has a frame");
 }
 
 // Every frame may have an original, and all its spots.
-std::size_t IncomingFragment::most_bytes(const Shape& shape) {
+std::size_t IncomingFragment::most_bytes(const Shape& shape, std::size_t trains) {
   constexpr std::size_t kForNumbers = 2 * sizeof(FrameSummary) + 8 * Tuning::kMostRegions;
-  return 2 * (max_piece_bytes(shape) + max_annex_bytes(shape)) + shape.frames * kForNumbers;
+  return trains *
+         (2 * (max_piece_bytes(shape) + max_annex_bytes(shape)) + shape.frames * kForNumbers);
 }
 
-// All pieces get buffers of one size, so that any which is freed fits the next.
+// All pieces of as many trains get buffers of one size, so that any which is freed fits the next.
 Bytes IncomingFragment::room() {
   if (received_ < summary_bytes_) {
-    if (summary_.empty()) summary_ = Bytes::allocate(summary_bytes_);
-    return summary_.slice(received_, summary_bytes_ - received_);
+    if (summary_room_.empty()) summary_room_ = Bytes::allocate(summary_bytes_);
+    return summary_room_.slice(received_, summary_bytes_ - received_);
   }
-  if (piece_.bytes.empty()) {
-    piece_.bytes = Bytes::allocate(max_piece_bytes(label_.shape)).slice(0, size_ - summary_bytes_);
+  if (piece_.empty()) {
+    piece_ = Bytes::allocate(max_piece_bytes(label_.shape, label_.offsets.back() + 1))
+                 .slice(0, size_ - summary_bytes_);
   }
-  return piece_.bytes.slice(received_ - summary_bytes_, size_ - received_);
+  return piece_.slice(received_ - summary_bytes_, size_ - received_);
 }
 
 Bytes IncomingFragment::landing(std::size_t size) {
@@ -110,44 +171,73 @@ IncomingFragment::Progress IncomingFragment::add(const Bytes& bytes) {
   return progress;
 }
 
-IncomingFragment::Progress IncomingFragment::check_summary() {
-  if (crc32c(summary_.span()) != summary_crc_) return go_back();
-  std::optional<FragmentSummary> summary = from_fields<FragmentSummary>(summary_.text());
-  const std::size_t piece_bytes = size_ - summary_bytes_;
-  if (!summary || summary->train != label_.train || summary->module != label_.module ||
-      summary->frames.size() != label_.frames || summary->piece_bytes() != piece_bytes ||
-      summary->index_bytes == 0 ||
-      piece_bytes > max_piece_bytes(label_.shape.as_stored(summary->form))) {
-    return Progress::unfit;
+bool IncomingFragment::fits(const FragmentSummary& summary) const {
+  const auto is_as_labelled = [&](const TrainSummary& it, std::uint32_t offset) {
+    const std::size_t words = label_.shape.as_stored(it.form).frame_words();
+    return it.train == label_.train + offset * label_.step && it.module == label_.module &&
+           it.frames.size() == label_.frames &&
+           it.chunk_bytes() <= label_.shape.frames * max_chunk_bytes(words);
+  };
+  return std::ranges::equal(summary.trains, label_.offsets, is_as_labelled) &&
+         summary.piece_bytes() == size_ - summary_bytes_ && summary.index_bytes != 0 &&
+         summary.piece_bytes() <= max_piece_bytes(label_.shape, label_.offsets.back() + 1);
+}
+
+// Readers go by the index alone, so it must give each chunk to the train that the summary does.
+bool IncomingFragment::fits(const PieceIndex& index) const {
+  if (index.chunks.size() != label_.offsets.size() * label_.frames ||
+      index.constants_crc != summary_.trains.front().constants_crc) {
+    return false;
   }
-  piece_.summary = std::move(*summary);
-  summary_ = {};
+  for (std::size_t at = 0; at < index.chunks.size(); ++at) {
+    const Chunk& chunk = index.chunks[at];
+    if (chunk.size != frame_at(at).bytes || chunk.train != label_.offsets[at / label_.frames] ||
+        chunk.position != at % label_.frames) {
+      return false;
+    }
+  }
+  return true;
+}
+
+const FrameSummary& IncomingFragment::frame_at(std::size_t at) const {
+  return summary_.trains[at / label_.frames].frames[at % label_.frames];
+}
+
+IncomingFragment::Progress IncomingFragment::check_summary() {
+  if (crc32c(summary_room_.span()) != summary_crc_) return go_back();
+  std::optional<FragmentSummary> summary = from_fields<FragmentSummary>(summary_room_.text());
+  if (!summary || !fits(*summary)) return Progress::unfit;
+  summary_ = std::move(*summary);
+  summary_room_ = {};
   checked_ = received_;
   return Progress::more;
 }
 
 IncomingFragment::Progress IncomingFragment::check_piece() {
-  const FragmentSummary& summary = piece_.summary;
   for (; checked_ < size_; ++frames_checked_) {
-    const bool is_index = frames_checked_ == summary.frames.size();
-    const std::uint32_t size =
-        is_index ? summary.index_bytes : summary.frames[frames_checked_].bytes;
-    const std::uint32_t crc = is_index ? summary.index_crc : summary.frames[frames_checked_].crc;
+    const bool is_index = frames_checked_ == label_.offsets.size() * label_.frames;
+    const std::uint32_t size = is_index ? summary_.index_bytes : frame_at(frames_checked_).bytes;
+    const std::uint32_t crc = is_index ? summary_.index_crc : frame_at(frames_checked_).crc;
     if (received_ - checked_ < size) return Progress::more;
-    if (crc32c(piece_.bytes.span().subspan(checked_ - summary_bytes_, size)) != crc) {
-      return go_back();
-    }
-    piece_.crc = join_crc32c(piece_.crc, crc, size);
+    if (crc32c(piece_.span().subspan(checked_ - summary_bytes_, size)) != crc) return go_back();
+    crc_ = join_crc32c(crc_, crc, size);
     checked_ += size;
   }
-  std::optional<PieceIndex> index = read_piece_index(piece_.bytes.span(), piece_.bytes.size());
-  if (!index ||
-      !std::ranges::equal(index->chunks, summary.frames, {}, &Chunk::size, &FrameSummary::bytes) ||
-      index->chunks.back().position + 1 != label_.frames) {
-    return Progress::unfit;
-  }
-  piece_.index = std::move(*index);
+  std::optional<PieceIndex> index = read_piece_index(piece_.span(), piece_.size());
+  if (!index || !fits(*index)) return Progress::unfit;
+  index_ = std::move(*index);
   return Progress::whole;
+}
+
+std::vector<ModulePiece> IncomingFragment::take() {
+  std::vector<ModulePiece> trains;
+  trains.reserve(summary_.trains.size());
+  auto next = index_.chunks.begin();
+  for (TrainSummary& summary : summary_.trains) {
+    const auto first = std::exchange(next, next + label_.frames);
+    trains.push_back({piece_, crc_, {summary.constants_crc, {first, next}}, std::move(summary)});
+  }
+  return trains;
 }
 
 IncomingFragment::Progress IncomingFragment::go_back() {
@@ -156,18 +246,21 @@ IncomingFragment::Progress IncomingFragment::go_back() {
 }
 
 Bytes IncomingFragment::checked_bytes() const {
-  return checked_ <= summary_bytes_ ? Bytes{} : piece_.bytes.slice(0, checked_ - summary_bytes_);
+  return checked_ <= summary_bytes_ ? Bytes{} : piece_.slice(0, checked_ - summary_bytes_);
 }
 
-ModulePiece piece_of(const EncodedFragment& fragment, const IncomingFragment::Label& label) {
-  IncomingFragment incoming(label, fragment.summary_bytes(), fragment.summary_crc(),
-                            fragment.size());
+ModulePiece piece_of(const EncodedTrain& train, const Shape& shape) {
+  const EncodedFragment fragment(train);
+  const TrainSummary& summary = train.summary;
+  IncomingFragment incoming(
+      {summary.train, summary.module, shape, static_cast<unsigned>(summary.frames.size())},
+      fragment.summary_bytes(), fragment.summary_crc(), fragment.size());
   auto progress = IncomingFragment::Progress::more;
   while (progress == IncomingFragment::Progress::more) {
     progress = incoming.add(fragment.slice(incoming.received(), fragment.size()));
   }
   check(progress == IncomingFragment::Progress::whole, "a fragment is as it was just made");
-  return incoming.take();
+  return std::move(incoming.take().front());
 }
 
 }  // namespace trainline

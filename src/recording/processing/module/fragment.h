@@ -9,7 +9,7 @@
 #include "processing/module/summary.h"
 #include "processing/piece.h"
 
-// A fragment is what a front-end keeps and sends of one train:
+// A fragment is what a front-end sends of a block of trains, or of a single one:
 //
 //   summary | chunk | chunk | ... | index
 //             \------- the piece -------/
@@ -25,30 +25,45 @@ struct EncodedFrames {
   std::vector<FrameSummary> summaries;
 };
 
-// A whole piece, and what is known of its frames.
-struct ModulePiece {
-  Bytes bytes;
-  std::uint32_t crc = 0;
-  PieceIndex index;
-  FragmentSummary summary;  // It stays that of all frames when the piece is cut.
+// What a front-end keeps of one train. Its bytes are in segments, since several threads have made
+// them.
+struct EncodedTrain {
+  std::vector<Bytes> segments;
+  std::vector<Chunk> chunks;
+  TrainSummary summary;
 
-  // Makes the piece anew, of only the frames at these rising positions. It decodes nothing.
-  void keep_only(std::span<const std::uint32_t> positions, std::string_view annex);
+  // About what it adds to a fragment.
+  [[nodiscard]] std::size_t size() const;
 };
 
-// The front-end's side. Its bytes are in segments, since several threads have made them.
+// One module's frames of one train, in the piece that they share with the rest of their block.
+struct ModulePiece {
+  Bytes bytes;  // These two are of the whole piece.
+  std::uint32_t crc = 0;
+  PieceIndex index;      // It lists only this train's chunks.
+  TrainSummary summary;  // It stays that of all frames when some are dropped.
+
+  // Takes all other frames off the index. They stay in the bytes until those are repacked.
+  void keep_only(std::span<const std::uint32_t> rising_positions);
+};
+
+// Gives these trains, which rise, one new piece of the chunks that they list. It decodes nothing.
+void repack(std::span<ModulePiece> trains, std::string_view annex = {});
+
+// The front-end's side. It shares the chunks of its trains.
 class EncodedFragment {
  public:
   EncodedFragment() = default;
-  // `parts` are all of the train's frames, in order. They complete the `summary`.
-  EncodedFragment(FragmentSummary summary, std::uint32_t constants_crc,
-                  std::span<EncodedFrames> parts);
+  // Of the block that begins at `first`, in a run whose IDs rise by `step`. `trains` are those that
+  // the module has, in order, and at least one.
+  EncodedFragment(TrainId first, std::uint64_t step, std::span<const EncodedTrain* const> trains);
+  explicit EncodedFragment(const EncodedTrain& single);
 
   [[nodiscard]] std::size_t size() const { return ends_.empty() ? 0 : ends_.back(); }
   [[nodiscard]] std::uint32_t summary_bytes() const { return summary_bytes_; }
   [[nodiscard]] std::uint32_t summary_crc() const { return summary_crc_; }
-  // The bytes from `offset` on, without a copy. They end after `most` bytes, or earlier where a
-  // segment does.
+  // The bytes from `offset` on. They end after `most` bytes, or earlier where a segment does. Only
+  // small segments are copied, to be sent together.
   [[nodiscard]] Bytes slice(std::size_t offset, std::size_t most) const;
 
  private:
@@ -64,10 +79,12 @@ class IncomingFragment {
  public:
   // What the builder expects.
   struct Label {
-    TrainId train{};
+    TrainId train{};  // The block's first.
     unsigned module = 0;
-    Shape shape;  // Of a full train, as it is read out.
-    unsigned frames = 0;
+    Shape shape;                               // Of a full train, as it is read out.
+    unsigned frames = 0;                       // Of each train.
+    std::vector<std::uint32_t> offsets = {0};  // Of the block's trains that the module has.
+    std::uint64_t step = 1;
   };
   enum class Progress : std::uint8_t {
     more,
@@ -76,11 +93,11 @@ class IncomingFragment {
     unfit,    // It is as its front-end made it, and yet not what the label says.
   };
 
-  IncomingFragment(const Label& label, std::uint32_t summary_bytes, std::uint32_t summary_crc,
+  IncomingFragment(Label label, std::uint32_t summary_bytes, std::uint32_t summary_crc,
                    std::uint32_t size);
 
   // No fragment of this shape is larger.
-  static std::size_t most_bytes(const Shape& shape);
+  static std::size_t most_bytes(const Shape& shape, std::size_t trains = 1);
 
   // Where the next `size` bytes belong. Empty if that is not one place.
   [[nodiscard]] Bytes landing(std::size_t size);
@@ -90,15 +107,18 @@ class IncomingFragment {
   [[nodiscard]] std::uint32_t received() const { return received_; }
   // Null until it has been checked.
   [[nodiscard]] const FragmentSummary* summary() const {
-    return checked_ == 0 ? nullptr : &piece_.summary;
+    return checked_ == 0 ? nullptr : &summary_;
   }
   // The start of the piece, as far as it has been checked. These bytes never change.
   [[nodiscard]] Bytes checked_bytes() const;
-  // Once it is whole.
-  [[nodiscard]] ModulePiece take() { return std::move(piece_); }
+  // Once it is whole: its trains, in order.
+  [[nodiscard]] std::vector<ModulePiece> take();
 
  private:
   [[nodiscard]] Bytes room();
+  [[nodiscard]] bool fits(const FragmentSummary& summary) const;
+  [[nodiscard]] bool fits(const PieceIndex& index) const;
+  [[nodiscard]] const FrameSummary& frame_at(std::size_t at) const;
   Progress check_summary();
   Progress check_piece();
   Progress go_back();
@@ -110,11 +130,14 @@ class IncomingFragment {
   std::uint32_t received_ = 0;
   std::uint32_t checked_ = 0;
   std::size_t frames_checked_ = 0;
-  Bytes summary_;
-  ModulePiece piece_;
+  Bytes summary_room_;
+  FragmentSummary summary_;
+  Bytes piece_;
+  std::uint32_t crc_ = 0;  // Of the piece, as far as it has been checked.
+  PieceIndex index_;
 };
 
-// The same as sending the one to the other.
-ModulePiece piece_of(const EncodedFragment& fragment, const IncomingFragment::Label& label);
+// The same as sending it alone, from the one side to the other. `shape` is as in the Label.
+ModulePiece piece_of(const EncodedTrain& train, const Shape& shape);
 
 }  // namespace trainline

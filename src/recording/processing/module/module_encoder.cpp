@@ -1,6 +1,7 @@
 #include "processing/module/module_encoder.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "base/crc.h"
 #include "base/fields.h"
@@ -278,12 +279,13 @@ std::span<const std::uint16_t> ModuleEncoder::offsets_for(Processing form, unsig
   return offsets_in(recipe_.shape, constants_).subspan(row * words, words);
 }
 
-FragmentSummary ModuleEncoder::blank_summary(TrainId train) const {
+TrainSummary ModuleEncoder::blank_summary(TrainId train) const {
   return {.train = train,
           .module = recipe_.module,
           .form = recipe_.form,
           .basis = recipe_.judges ? std::optional(basis_) : std::nullopt,
-          .is_calibrated = is_calibrated_};
+          .is_calibrated = is_calibrated_,
+          .constants_crc = recipe_.applied_crc()};
 }
 
 std::vector<EncodedFrames> ModuleEncoder::encode(std::span<const ReadFrames> stretches) const {
@@ -294,8 +296,16 @@ std::vector<EncodedFrames> ModuleEncoder::encode(std::span<const ReadFrames> str
   return parts;
 }
 
-EncodedFragment ModuleEncoder::join(TrainId train, std::span<EncodedFrames> parts) const {
-  return {blank_summary(train), recipe_.applied_crc(), parts};
+EncodedTrain ModuleEncoder::gather(TrainId train, std::span<EncodedFrames> parts) const {
+  EncodedTrain all{std::move(parts.front().segments), std::move(parts.front().chunks),
+                   blank_summary(train)};
+  all.summary.frames = std::move(parts.front().summaries);
+  for (EncodedFrames& part : parts.subspan(1)) {
+    std::ranges::move(part.segments, std::back_inserter(all.segments));
+    std::ranges::move(part.chunks, std::back_inserter(all.chunks));
+    std::ranges::move(part.summaries, std::back_inserter(all.summary.frames));
+  }
+  return all;
 }
 
 ModulePiece ModuleEncoder::encode_piece(TrainId train, std::span<const ReadFrame> frames,
@@ -304,8 +314,7 @@ ModulePiece ModuleEncoder::encode_piece(TrainId train, std::span<const ReadFrame
   Job job(*this, true);
   job.add({train, 0, frames}, done, corrected);
   job.run();
-  return piece_of(join(train, {&done, 1}),
-                  {train, recipe_.module, recipe_.shape, static_cast<unsigned>(frames.size())});
+  return piece_of(gather(train, {&done, 1}), recipe_.shape);
 }
 
 std::optional<std::vector<ReadFrame>> ModuleEncoder::decode(const ModulePiece& piece,
@@ -329,9 +338,8 @@ std::optional<std::vector<ReadFrame>> ModuleEncoder::decode(const ModulePiece& p
   return frames;
 }
 
-std::vector<ReadFrame> ModuleEncoder::restore(TrainId train, unsigned frames,
-                                              const EncodedFragment& fragment) const {
-  const ModulePiece piece = piece_of(fragment, {train, recipe_.module, recipe_.shape, frames});
+std::vector<ReadFrame> ModuleEncoder::restore(const EncodedTrain& train) const {
+  const ModulePiece piece = piece_of(train, recipe_.shape);
   return decode(piece, piece.index.chunks).value();
 }
 
@@ -350,8 +358,9 @@ std::optional<ModulePiece> ModuleEncoder::redo(const ModulePiece& piece,
     job.run();
   }
   if (form != recipe_.form) {
-    return piece_of(join(train, {&done, 1}),
-                    {train, recipe_.module, recipe_.shape, static_cast<unsigned>(chunks.size())});
+    ModulePiece other = piece_of(gather(train, {&done, 1}), recipe_.shape);
+    for (Chunk& chunk : other.index.chunks) chunk.train = chunks.front().train;
+    return other;
   }
 
   ModulePiece same{piece.bytes, piece.crc, piece.index, blank_summary(train)};

@@ -75,19 +75,19 @@ class ModuleEncoder {
   // each pass over the constants.
   [[nodiscard]] std::vector<EncodedFrames> encode(std::span<const ReadFrames> stretches) const;
   // `parts` are all of a train's frames, in order.
-  [[nodiscard]] EncodedFragment join(TrainId train, std::span<EncodedFrames> parts) const;
+  [[nodiscard]] EncodedTrain gather(TrainId train, std::span<EncodedFrames> parts) const;
   // Both steps, for a train's first frames. `corrected` is empty, or is filled with int16 (frames,
   // rows, cols).
   [[nodiscard]] ModulePiece encode_piece(TrainId train, std::span<const ReadFrame> frames,
                                          std::span<std::int16_t> corrected = {}) const;
 
   // The piece that this recipe would have made of the same frames, given one of a lossless form.
-  // Nothing if the frames cannot be got back.
+  // Nothing if the frames cannot be got back. If its form changes, it leaves the piece of its
+  // block.
   [[nodiscard]] std::optional<ModulePiece> redo(const ModulePiece& piece,
                                                 std::span<std::int16_t> corrected = {}) const;
-  // The frames as they were read out. It must have made the fragment, in a lossless form.
-  [[nodiscard]] std::vector<ReadFrame> restore(TrainId train, unsigned frames,
-                                               const EncodedFragment& fragment) const;
+  // The frames as they were read out. It must have made the train, in a lossless form.
+  [[nodiscard]] std::vector<ReadFrame> restore(const EncodedTrain& train) const;
 
  private:
   struct Tools;
@@ -96,7 +96,7 @@ class ModuleEncoder {
   [[nodiscard]] const Tools& tools() const;
   [[nodiscard]] std::optional<std::vector<ReadFrame>> decode(const ModulePiece& piece,
                                                              std::span<const Chunk> chunks) const;
-  [[nodiscard]] FragmentSummary blank_summary(TrainId train) const;
+  [[nodiscard]] TrainSummary blank_summary(TrainId train) const;
   [[nodiscard]] std::span<const std::uint16_t> offsets_for(Processing form, unsigned row) const;
 
   ModuleRecipe recipe_;

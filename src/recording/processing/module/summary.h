@@ -37,21 +37,33 @@ struct FrameSummary {
   bool operator==(const FrameSummary&) const = default;
 };
 
-// It travels ahead of its piece, and is never stored.
-struct FragmentSummary {
+// The same of one module's train. The trains of a block may differ in all but the module.
+struct TrainSummary {
   TrainId train{};
   std::uint32_t module = 0;
-  Processing form{};  // What the piece's pixels are. Only the run's own form may be stored.
+  Processing form{};  // What its pixels are. Only the run's own form may be stored.
   // ModuleRecipe::basis of what measured the frames. None if they are unjudged.
   std::optional<std::uint32_t> basis;
-  bool is_calibrated = false;  // The dark run had frames of this module.
+  bool is_calibrated = false;       // The dark run had frames of this module.
+  std::uint32_t constants_crc = 0;  // As in PieceIndex.
   std::vector<FrameSummary> frames;
+
+  [[nodiscard]] std::size_t chunk_bytes() const {
+    std::size_t all = 0;
+    for (const FrameSummary& frame : frames) all += frame.bytes;
+    return all;
+  }
+};
+
+// It travels ahead of its piece, and is never stored.
+struct FragmentSummary {
+  std::vector<TrainSummary> trains;
   std::uint32_t index_bytes = 0;  // Of the index that ends the piece, as is the checksum.
   std::uint32_t index_crc = 0;
 
   [[nodiscard]] std::size_t piece_bytes() const {
     std::size_t all = index_bytes;
-    for (const FrameSummary& frame : frames) all += frame.bytes;
+    for (const TrainSummary& train : trains) all += train.chunk_bytes();
     return all;
   }
 };

@@ -23,6 +23,8 @@ struct PastTrain {
   WallTime arrived{};       // Less any delay that is known. Zero if it came in a rush.
   bool is_settled = false;  // Trains came at their own pace, so that no hold-up was under way.
   bool is_even = false;     // So were all intervals since the remembered train before it.
+
+  bool operator==(const PastTrain&) const = default;
 };
 
 // What a fragment shows of its trigger. The builder compares the modules' (builder/step_check.h).
@@ -39,6 +41,9 @@ struct Evidence {
   bool is_id_unconfirmed =
       false;                // It was not the one that was due, and no train has borne it out.
   bool has_jumped = false;  // Its IDs have left the run's, and it has not been found in step since.
+  std::vector<TrainId> forgotten;  // Only on its way: see protocol/block_evidence.h.
+
+  bool operator==(const Evidence&) const = default;
 };
 
 // A builder's word to a front-end whose fragment was not in step, or had that yet to prove.

@@ -138,11 +138,11 @@ bool VerdictQueue::share(NodeId frontend, const Propose& batch) {
   return true;
 }
 
-std::vector<std::pair<TrainKey, ModuleSet>> VerdictQueue::take_news() {
-  std::vector<std::pair<TrainKey, ModuleSet>> news;
+std::vector<std::pair<TrainKey, const Verdict*>> VerdictQueue::take_news() {
+  std::vector<std::pair<TrainKey, const Verdict*>> news;
   for (const TrainKey train : std::exchange(news_, {})) {
     if (const auto found = waiting_.find(train); found != waiting_.end()) {
-      news.emplace_back(train, found->second.verdict.present());
+      news.emplace_back(train, &found->second.verdict);
     }
   }
   return news;

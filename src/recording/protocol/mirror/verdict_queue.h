@@ -31,8 +31,9 @@ class VerdictQueue {
   void remove_out_of_tune();
   void on_tick();
 
-  // Those that were added since the last call, and are still waiting.
-  std::vector<std::pair<TrainKey, ModuleSet>> take_news();
+  // Those that were added since the last call, and are still waiting. They last until the queue
+  // changes.
+  std::vector<std::pair<TrainKey, const Verdict*>> take_news();
   // Calls `visit` with each train and its verdict, which it may change.
   template <class Visit>
   void for_each(Visit&& visit) {
