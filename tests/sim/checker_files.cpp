@@ -1,7 +1,12 @@
 // The checks on the files that readers see.
 
 #include <algorithm>
+#include <map>
+#include <optional>
+#include <set>
 
+#include "catalog/damage.h"
+#include "catalog/ledger_row.h"
 #include "sim/checker.h"
 #include "sim/show.h"
 
@@ -9,32 +14,60 @@ namespace trainline::sim {
 
 namespace {
 
+// By train: the piece in which a file's index finds its frames, and their offset there.
+using Places = std::map<TrainId, std::pair<PieceKey, std::uint32_t>>;
+
+// Nothing if it finds a train twice.
+std::optional<Places> places_in(FileKey name, const Disk::File& file) {
+  Places places;
+  bool are_distinct = true;
+  for (const PieceStretch& stretch : file.contents->stretches) {
+    if (stretch.is_out_of_step || !file.records.contains(stretch.key(name))) continue;
+    for (std::uint32_t offset = stretch.trains.offset; stretch.trains.contains(offset); ++offset) {
+      are_distinct &= places.try_emplace(stretch.train_at(offset), stretch.key(name), offset).second;
+    }
+  }
+  for (const auto& [key, record] : file.records) {
+    if (record.piece.info.block.count != 0 || std::ranges::count(file.contents->unlisted, key) != 0) continue;
+    are_distinct &= places.try_emplace(key.train, key, 0).second;
+  }
+  return are_distinct ? std::optional(places) : std::nullopt;
+}
+
 // What is wrong with a visible file of a range that has this ledger. Null if nothing is.
-const char* flaw_of(FileKey name, const Disk::File& file, const LedgerBlock& ledger,
+const char* flaw_of(const Run& run, FileKey name, const Disk::File& file, const LedgerBlock& ledger,
                     const Loss& noted) {
   const std::vector<TrainId>& listed = file.contents->trains;
   if (listed.empty()) return "lists no train";
+  const unsigned module = name.part.index;
   std::vector<TrainId> saved;
-  std::size_t pieces = 0;
-  for (const Verdict& verdict : ledger) {
-    if (verdict.train < listed.front() || verdict.train > listed.back()) continue;
-    if (verdict.saved()) saved.push_back(verdict.train);
-    if (!verdict.present().contains(name.part.index)) continue;
-    const PieceKey key = verdict.key(name.range, name.part);
+  Places due;
+  std::set<PieceKey> pieces(file.contents->unlisted.begin(), file.contents->unlisted.end());
+  for (const LedgerRow& row : rows_of(ledger, run.step())) {
+    if (row.train < listed.front() || row.train > listed.back() || !row.saved()) continue;
+    // Blocks that interleave may lie in two files.
+    if (run.settings.has_blocks() && !std::ranges::binary_search(listed, row.train)) continue;
+    saved.push_back(row.train);
+    if (row.pieces[module].size == 0) continue;
+    const PieceKey key = row.key(name.range, name.part);
     const auto record = file.records.find(key);
     if (record == file.records.end() &&
-        noted.modules_at(&verdict - ledger.data()).contains(name.part.index)) {
+        (!row.present().contains(module) || noted.modules_at(row_of(run, row.train)).contains(module))) {
       continue;
     }
-    const bool is_shown = verdict.good().contains(name.part.index);
-    if (is_shown) ++pieces;
-    if (record == file.records.end() ||
-        std::ranges::count(file.contents->unlisted, key) != (is_shown ? 0 : 1) ||
-        record->second.piece.info.digest != verdict.pieces[name.part.index]) {
+    if (record == file.records.end() || record->second.piece.info.digest != row.pieces[module]) {
       return "lacks a saved train";
     }
+    pieces.insert(key);
+    if (row.good().contains(module)) due.try_emplace(row.train, key, row.offset);
+    const auto own = file.contents->times.find(row.train);
+    if (row.time_quality != TimeQuality::scheduled &&
+        (own == file.contents->times.end() || own->second != row.triggered_at)) {
+      return "has a wrong time";
+    }
   }
-  if (file.records.size() != pieces + file.contents->unlisted.size()) return "has a losing attempt";
+  if (file.records.size() != pieces.size()) return "has a losing attempt";
+  if (places_in(name, file) != due) return "shows other frames than the ledger names";
   return listed == saved ? nullptr : "does not list the saved trains in order";
 }
 
@@ -52,14 +85,14 @@ void Checker::on_visible(unsigned node, FileKey name, const Disk::File& file) {
   for (const Train* train : trains_of(name.range)) ledger.push_back(train->verdict);
   const TrainId first = run->range_first(name.range.index);
   const bool is_decided =
-      ledger.size() == (run->range_last(name.range.index) + run->step() - first) / run->step();
+      rows_of(ledger, run->step()).size() == (run->range_last(name.range.index) + run->step() - first) / run->step();
   const Loss& noted = losses_[name.range];
   const char* flaw =
-      is_decided ? flaw_of(name, file, ledger, noted) : "has trains without a verdict";
+      is_decided ? flaw_of(*run, name, file, ledger, noted) : "has trains without a verdict";
   // The node may be sealing by a ledger that a merge or a revision has just replaced.
   const auto fits = [&](const auto& other) {
     return other.second.front().train == first &&
-           flaw_of(name, file, other.second, noted) == nullptr;
+           flaw_of(*run, name, file, other.second, noted) == nullptr;
   };
   if (flaw != nullptr && std::ranges::none_of(ledgers_, fits)) wrong(flaw);
 }
@@ -70,9 +103,12 @@ std::string Checker::misfiled(const Run& run, std::uint32_t range, StorageSet up
   std::vector<TrainId> saved;
   ModuleSet with_frames;
   for (const Train* train : trains_of({run.id, range})) {
-    if (train->verdict.saved()) saved.push_back(train->verdict.train);
-    with_frames = with_frames | train->verdict.present();
+    for (const LedgerRow& row : rows_of(train->verdict, run.step())) {
+      if (row.saved()) saved.push_back(row.train);
+      with_frames = with_frames | row.present();
+    }
   }
+  std::ranges::sort(saved);
   for (unsigned module = 0; module < run.settings.shape.modules; ++module) {
     const FileKey name{{run.id, range}, module_part(module)};
     std::map<unsigned, const FileContents*> by_segment;
@@ -86,6 +122,7 @@ std::string Checker::misfiled(const Run& run, std::uint32_t range, StorageSet up
     for (const auto& [segment, contents] : by_segment) {
       listed.insert(listed.end(), contents->trains.begin(), contents->trains.end());
     }
+    if (run.settings.has_blocks()) std::ranges::sort(listed);
     if (listed != saved && (with_frames.contains(module) || !listed.empty())) {
       return fmt::format("the files of {} do not list each saved train once", show(name));
     }

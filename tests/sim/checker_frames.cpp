@@ -11,6 +11,7 @@
 #include "sim/checker.h"
 #include "sim/detector.h"
 #include "sim/show.h"
+#include "catalog/ledger_row.h"
 
 namespace trainline::sim {
 namespace {
@@ -18,19 +19,18 @@ namespace {
 using Frame = std::vector<std::uint16_t>;
 
 // One module's frames as they should be stored. Adds its lit pixels to `lit`, by position.
-std::vector<Frame> expected_frames(const Run& run, const Verdict& verdict, unsigned module,
-                                   const Bytes& constants, std::vector<std::uint32_t>& lit) {
+std::vector<Frame> expected_frames(const Run& run, TrainId train, const Tuning& tuning, unsigned module, const Bytes& constants, std::vector<std::uint32_t>& lit) {
   const RunSettings& settings = run.settings;
   const Shape& shape = settings.shape;
   std::vector<Frame> frames(shape.frames, Frame(shape.frame_pixels()));
   for (unsigned position = 0; position < shape.frames; ++position) {
     Frame& frame = frames[position];
-    true_frame(verdict.train, module, position, settings.dark, frame);
+    true_frame(train, module, position, settings.dark, frame);
     if (constants.empty()) continue;
 
     Frame photons(settings.processing == Processing::photons ? frame.size() : 0);
     const Corrector corrector(shape, module, constants, settings.processing,
-                              settings.applied_conversion(), run.tuning_of(verdict));
+                              settings.applied_conversion(), tuning);
     lit[position] += corrector.correct(std::as_bytes(std::span(frame)), position, {}, photons).lit;
     if (settings.processing == Processing::photons) frame = photons;
     if (settings.processing != Processing::offset) continue;
@@ -40,10 +40,17 @@ std::vector<Frame> expected_frames(const Run& run, const Verdict& verdict, unsig
   return frames;
 }
 
-// What is wrong with the piece, or null.
-const char* flaw(const Bytes& piece, const std::vector<Frame>& frames,
+// Of the train at this offset.
+std::optional<PieceIndex> index_of(const Bytes& piece, std::uint32_t offset) {
+  std::optional<PieceIndex> index = read_piece_index(piece.span(), piece.size());
+  if (index) std::erase_if(index->chunks, [offset](const Chunk& it) { return it.train != offset; });
+  return index;
+}
+
+// What is wrong with the train's frames in the piece, or null.
+const char* flaw(const Bytes& piece, std::uint32_t offset, const std::vector<Frame>& frames,
                  const std::vector<unsigned>& kept, std::uint32_t constants_crc) {
-  const auto index = read_piece_index(piece.span(), piece.size());
+  const auto index = index_of(piece, offset);
   if (!index) return "no index";
   if (index->constants_crc != constants_crc) return "wrong constants";
   if (index->chunks.size() != kept.size()) return "a wrong number of frames";
@@ -91,12 +98,15 @@ struct ExpectedSpots {
 };
 
 // What is wrong with the piece's notes, or null. `first` are those of the train's first module.
-const char* flaw_in_notes(const Run& run, TrainId train, unsigned module, const Bytes& piece,
+const char* flaw_in_notes(const Run& run, const LedgerRow& row, unsigned module, const Bytes& piece,
                           const std::vector<Spot>& spots, std::optional<FrameNotes>& first) {
   const RunSettings& settings = run.settings;
-  const PieceIndex index = read_piece_index(piece.span(), piece.size()).value();
-  const std::optional<Annex> annex = read_annex(piece, index);
-  if (!annex || annex->notes.reasons.size() != settings.frames()) return "no notes";
+  const TrainId train = row.train;
+  const auto annexes = read_annexes(piece, read_piece_index(piece.span(), piece.size()).value());
+  if (!annexes || !annexes->contains(row.offset)) return "no notes";
+  const Annex* annex = &annexes->at(row.offset);
+  if (annex->notes.reasons.size() != settings.frames()) return "no notes";
+  const PieceIndex index = index_of(piece, row.offset).value();
   const FrameNotes& notes = annex->notes;
   if (notes.counts.empty() == (settings.keep == Keep::spots)) return "notes of another kind of run";
   if (!first) first = notes;
@@ -133,12 +143,18 @@ const char* flaw_in_notes(const Run& run, TrainId train, unsigned module, const 
 }  // namespace
 
 void Checker::check_frames(const Run& run, const Train& train) {
+  for (const LedgerRow& row : rows_of(train.verdict, run.step())) {
+    if (row.saved() && !world_.failed()) check_frames(run, train, row);
+  }
+}
+
+void Checker::check_frames(const Run& run, const Train& train, const LedgerRow& row) {
   const RunSettings& settings = run.settings;
   const Verdict& verdict = train.verdict;
-  const std::string name = show(TrainKey{run.id, verdict.train});
-  const std::vector<unsigned> present = verdict.present().members();
+  const std::string name = show(TrainKey{run.id, row.train});
+  const std::vector<unsigned> present = row.present().members();
 
-  if (verdict.result && !was_made_with(verdict.attempt, run.tuning_at(verdict.train))) {
+  if (row.result && !was_made_with(verdict.attempt, run.tuning_at(row.train))) {
     return world_.fail("{} has a result from another tuning than its own", name);
   }
 
@@ -155,22 +171,22 @@ void Checker::check_frames(const Run& run, const Train& train) {
       constants = copy->bytes;
       if (settings.processing != Processing::raw) applied[module] = digest.crc;
     }
-    frames[module] = expected_frames(run, verdict, module, constants, lit);
+    frames[module] = expected_frames(run, row.train, run.tuning_of(verdict), module, constants, lit);
   }
 
   // A train in doubt may have been filtered by a tuning that the catalog has forgotten.
   const Tuning* tuning = &run.tuning_of(verdict);
-  if (verdict.train <= run.in_doubt_through && !was_made_with(verdict.attempt, *tuning)) {
+  if (row.train <= run.in_doubt_through && !was_made_with(verdict.attempt, *tuning)) {
     for (const Tuning& other : tunings_) {
       // Its revision may have been used again since, for later trains.
-      if (was_made_with(verdict.attempt, other) && other.from <= verdict.train) tuning = &other;
+      if (was_made_with(verdict.attempt, other) && other.from <= row.train) tuning = &other;
     }
   }
   std::vector<unsigned> kept;
   const Run* dark = catalog_.find(settings.dark_run);
   const ModuleSet seen =
-      verdict.present() - (dark == nullptr ? ModuleSet{} : modules_without_dark(*dark));
-  if (const auto& result = verdict.result;
+      row.present() - (dark == nullptr ? ModuleSet{} : modules_without_dark(*dark));
+  if (const auto& result = row.result;
       dark != nullptr && !settings.dark && result && result->is_measured() &&
       result->missing == ModuleSet::first(settings.shape.modules) - seen &&
       result->by_frame.lit != lit) {
@@ -179,20 +195,20 @@ void Checker::check_frames(const Run& run, const Train& train) {
   const std::size_t pixels = settings.shape.frame_pixels();
   // An attempt that was adopted with no parity may have seen modules that it had yet to store.
   // Where those could decide, either choice is right.
-  const PieceKey original{run.range_of(verdict.train), verdict.train, original_of(verdict),
+  const PieceKey original{run.range_of(row.train), verdict.train, original_of(verdict),
                           module_part(present.front())};
   const bool is_copy = any_copy(original, verdict.pieces[present.front()]) != nullptr;
-  const bool may_have_seen_more = is_copy || (!settings.redundancy && !verdict.result);
+  const bool may_have_seen_more = is_copy || (!settings.redundancy && !row.result);
   const Bytes& first = train.pieces[present.front()];
-  const auto index = read_piece_index(first.span(), first.size());
+  const auto index = index_of(first, row.offset);
   ExpectedSpots spots(settings.shape);
   for (const unsigned module : (settings.keep == Keep::spots ? seen : ModuleSet{}).members()) {
-    spots.add(settings, verdict.train, module, all_constants[module], *tuning);
+    spots.add(settings, row.train, module, all_constants[module], *tuning);
   }
   for (unsigned position = 0; position < settings.shape.frames; ++position) {
     const bool is_dropped =
         index && std::ranges::count(index->chunks, position, &Chunk::position) == 0;
-    if (settings.audits(verdict.train, position)) {
+    if (settings.audits(row.train, position)) {
       kept.push_back(position);
       continue;
     }
@@ -200,7 +216,7 @@ void Checker::check_frames(const Run& run, const Train& train) {
       const bool is_unseen =
           seen.size() < settings.shape.modules && !(may_have_seen_more && is_dropped);
       if (spots.counts[position] >= tuning->spots.min_spots || spots.is_unjudged[position] ||
-          is_unseen || verdict.frames == settings.shape.frames) {
+          is_unseen || row.frames == settings.shape.frames) {
         kept.push_back(position);
       }
       continue;
@@ -212,18 +228,18 @@ void Checker::check_frames(const Run& run, const Train& train) {
       continue;
     }
     // A builder that is in doubt about the tuning keeps all.
-    if (settings.keep == Keep::all || verdict.frames == settings.shape.frames ||
+    if (settings.keep == Keep::all || row.frames == settings.shape.frames ||
         tuning->is_hit(most_lit, settings.shape.modules * pixels)) {
       kept.push_back(position);
     }
   }
-  if (verdict.frames != kept.size()) return world_.fail("{} names a wrong number of frames", name);
+  if (row.frames != kept.size()) return world_.fail("{} names a wrong number of frames", name);
   std::optional<FrameNotes> notes;
   for (const unsigned module : present) {
     const Bytes& piece = train.pieces[module];
-    const char* what = flaw(piece, frames[module], kept, applied[module]);
+    const char* what = flaw(piece, row.offset, frames[module], kept, applied[module]);
     if (what == nullptr && settings.has_frame_notes()) {
-      what = flaw_in_notes(run, verdict.train, module, piece, spots.by_module[module], notes);
+      what = flaw_in_notes(run, row, module, piece, spots.by_module[module], notes);
     }
     if (what != nullptr) {
       return world_.fail("module {} of {} has {}", module, name, what);

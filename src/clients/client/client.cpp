@@ -415,13 +415,13 @@ std::vector<SourceLedger> Client::source_ledgers(RunId run) const {
   return ledgers;
 }
 
-LedgerBlock Client::ledger_before(RunId run, TrainId end, std::uint64_t most) const {
-  LedgerBlock verdicts;
+LedgerRows Client::ledger_before(RunId run, TrainId end, std::uint64_t most) const {
+  LedgerRows rows;
   Call call(config_, watcher_, Call::Reach::storage_too);
   Session& session = call.session;
   call.perform(
-      {session.sync(kReadPatience), ledger_before_step(session, run, end, most, verdicts)});
-  return verdicts;
+      {session.sync(kReadPatience), ledger_before_step(session, run, end, most, rows)});
+  return rows;
 }
 
 FetchReport Client::fetch(RunId run, const std::filesystem::path& folder,

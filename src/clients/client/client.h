@@ -11,6 +11,7 @@
 #include "client/reports.h"
 #include "client/watcher.h"
 #include "config/config.h"
+#include "catalog/ledger_row.h"
 
 namespace trainline {
 
@@ -98,15 +99,15 @@ class Client {
   [[nodiscard]] Tuning tuning() const;
   [[nodiscard]] Tuning retune(const RetuneRequest& request) const;
 
-  // Gives `sink` each verdict once: those so far in train order, then with `follow` the rest in the
+  // Gives `sink` each row once: those so far in train order, then with `follow` the rest in the
   // order of decision until the run has them all.
   void ledger(RunId run, bool follow,
-              std::function<void(const RunSettings&, std::span<const Verdict>)> sink) const;
+              std::function<void(const RunSettings&, std::span<const LedgerRow>)> sink) const;
   // The verdicts so far of each of its further sources.
   [[nodiscard]] std::vector<SourceLedger> source_ledgers(RunId run) const;
-  // The run's last verdicts before train `end`, in train order: those of up to `most` train IDs.
+  // The run's last rows before train `end`, in train order: those of up to `most` train IDs.
   // It may be a track.
-  [[nodiscard]] LedgerBlock ledger_before(RunId run, TrainId end, std::uint64_t most) const;
+  [[nodiscard]] LedgerRows ledger_before(RunId run, TrainId end, std::uint64_t most) const;
 
   // Both wait for a run that is draining. Data that is missing is in the report; it is not an
   // error.

@@ -109,11 +109,12 @@ class HallWatch final : public Node {
     const auto* decide = std::get_if<Decide>(&command);
     if (decide == nullptr) return;
     const Run& run = *mirror_.catalog().find(decide->run);
-    const Verdict& verdict = decide->verdict;
-    add(run, verdict);
-    if (decide->times.began == WallTime{}) return;
-    timeline_.add(verdict.decided_at,
-                  waits_of(decide->times, trigger_time(run.settings, verdict), verdict.decided_at));
+    const LedgerRows rows = rows_of(decide->verdict, run.step());
+    add(run, rows);
+    if (decide->times.began == WallTime{} || rows.empty()) return;
+    const LedgerRow& oldest = rows.front();
+    timeline_.add(oldest.decided_at,
+                  waits_of(decide->times, trigger_time(run.settings, oldest), oldest.decided_at));
   }
 
   // A slow hall is slow to give its statuses, so this does not wait for the next ones.
@@ -129,12 +130,14 @@ class HallWatch final : public Node {
     return host_.now() - delay_heard_ < kDelayLasts ? delay_ : std::nullopt;
   }
 
-  void add(const Run& run, const Verdict& verdict) {
-    losses_.add(run.id, verdict);
+  void add(const Run& run, const LedgerRows& rows) {
+    for (const LedgerRow& row : rows) {
+    losses_.add(run.id, row);
     if (!is_track(run.id)) {
-      timeline_.add(run.settings.fragment_bytes(), verdict, run.id);
-    } else if (!verdict.saved()) {
-      timeline_.add_missing_source(main_of(run.id), verdict.train);
+      timeline_.add(run.settings.fragment_bytes(), row, run.id);
+    } else if (!row.saved()) {
+      timeline_.add_missing_source(main_of(run.id), row.train);
+    }
     }
   }
 
@@ -142,7 +145,9 @@ class HallWatch final : public Node {
     timeline_.doubt_until(host_.wall());
     timeline_.follow(config_.detector.beat.from(mirror_.newest_train()));
     for (const Run& run : mirror_.catalog().runs() | std::views::values) {
-      for (const Verdict& verdict : run.verdicts | std::views::values) add(run, verdict);
+      for (const Verdict& verdict : run.verdicts | std::views::values) {
+add(run, rows_of(verdict, run.step()));
+}
     }
   }
 

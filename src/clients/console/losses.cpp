@@ -28,11 +28,11 @@ std::vector<const Run*> recent_runs(const Catalog& catalog, WallTime now) {
 
 }  // namespace
 
-void Losses::add(RunId run, const Verdict& verdict) {
-  if (verdict.outcome == Outcome::complete) return;
-  auto& [first, last] = seen_.try_emplace(run, verdict.train, verdict.train).first->second;
-  first = std::min(first, verdict.train);
-  last = std::max(last, verdict.train);
+void Losses::add(RunId run, const LedgerRow& row) {
+  if (row.outcome == Outcome::complete) return;
+  auto& [first, last] = seen_.try_emplace(run, row.train, row.train).first->second;
+  first = std::min(first, row.train);
+  last = std::max(last, row.train);
 }
 
 Json Losses::notes(const Catalog& catalog, WallTime now) const {

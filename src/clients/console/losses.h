@@ -4,6 +4,7 @@
 
 #include "catalog/catalog.h"
 #include "console/json.h"
+#include "catalog/ledger_row.h"
 
 namespace trainline::console {
 
@@ -11,8 +12,8 @@ namespace trainline::console {
 // the catalog's, so they outlast the fault, and are there for a viewer who comes later.
 class Losses {
  public:
-  // Of a run or a track. A verdict may be repeated.
-  void add(RunId run, const Verdict& verdict);
+  // Of a run or a track. A row may be repeated.
+  void add(RunId run, const LedgerRow& row);
 
   // These two are of the newest run, and those that ended within the last hour. Newest first.
   // One for each run with partial or lost trains, and one for each source that trains lack.

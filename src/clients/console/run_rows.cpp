@@ -19,28 +19,28 @@ namespace {
 
 constexpr std::size_t kLedgerRows = 200;
 
-using Wanted = std::function<bool(const Verdict&)>;
+using Wanted = std::function<bool(const LedgerRow&)>;
 
 // The newest from before `end`, the newest first. With no `wanted`, it reads only those.
-LedgerBlock newest_verdicts(const Client& client, const Run& run, TrainId end,
+LedgerRows newest_rows(const Client& client, const Run& run, TrainId end,
                             const Wanted& wanted) {
   constexpr std::uint64_t kSearchedAtOnce = 20'000;
   const std::uint64_t trains = wanted ? kSearchedAtOnce : kLedgerRows;
-  LedgerBlock found;
+  LedgerRows found;
   end = std::min(end, run.newest_decided + 1);
   do {
-    LedgerBlock block = client.ledger_before(run.id, end, trains);
-    for (Verdict& verdict : block | std::views::reverse) {
-      if (found.size() < kLedgerRows && (!wanted || wanted(verdict)))
-        found.push_back(std::move(verdict));
+    LedgerRows block = client.ledger_before(run.id, end, trains);
+    for (LedgerRow& entry : block | std::views::reverse) {
+      if (found.size() < kLedgerRows && (!wanted || wanted(entry)))
+        found.push_back(std::move(entry));
     }
     end = run.train_number(run.trains_before(end) - std::min(trains, run.trains_before(end)));
   } while (wanted && found.size() < kLedgerRows && end > run.first);
   return found;
 }
 
-bool is_whole(const Run& run, const Verdict& verdict) {
-  return verdict.outcome == Outcome::complete && destroyed_modules(run, verdict.train).empty();
+bool is_whole(const Run& run, const LedgerRow& entry) {
+  return entry.outcome == Outcome::complete && destroyed_modules(run, entry.train).empty();
 }
 
 // What the trains lack of the further sources.
@@ -50,10 +50,10 @@ class SourceGaps {
     for (const Run& track : tracks) {
       if (track.tally.lost == 0 && !damage_of(track).exists()) continue;
       const std::string& name = track.settings.source.value().name;
-      const Wanted is_gap = [&](const Verdict& it) { return !is_whole(track, it); };
+      const Wanted is_gap = [&](const LedgerRow& it) { return !is_whole(track, it); };
       try {
-        for (const Verdict& it :
-             newest_verdicts(client, track, end, only_losses ? is_gap : nullptr)) {
+        for (const LedgerRow& it :
+             newest_rows(client, track, end, only_losses ? is_gap : nullptr)) {
           if (!is_gap(it)) continue;
           gaps_[it.train].push_back(
               {{"source", name}, {"reason", it.saved() ? "storage has lost it" : reason_text(it)}});
@@ -78,22 +78,22 @@ class SourceGaps {
   Json unknown_ = Json::array();
 };
 
-Json ledger_row(const Run& run, const Verdict& verdict) {
+Json ledger_row(const Run& run, const LedgerRow& entry) {
   const RunSettings& settings = run.settings;
   Json row{
-      {"train_id", raw(verdict.train)},
-      {"outcome", outcome_name(verdict)},
-      {"missing_modules", (ModuleSet::first(settings.shape.modules) - verdict.good()).members()},
-      {"reason", verdict.outcome == Outcome::complete ? Json() : Json(reason_text(verdict))},
-      {"frames", verdict.saved() ? verdict.frames : 0},
-      {"bytes", stored_bytes(verdict)},
-      {"triggered_at", unix_seconds(trigger_time(settings, verdict))},
-      {"decided_at", unix_seconds(verdict.decided_at)}};
-  if (const ModuleSet destroyed = destroyed_modules(run, verdict.train); !destroyed.empty()) {
+      {"train_id", raw(entry.train)},
+      {"outcome", outcome_name(entry)},
+      {"missing_modules", (ModuleSet::first(settings.shape.modules) - entry.good()).members()},
+      {"reason", entry.outcome == Outcome::complete ? Json() : Json(reason_text(entry))},
+      {"frames", entry.saved() ? entry.frames : 0},
+      {"bytes", stored_bytes(entry)},
+      {"triggered_at", unix_seconds(trigger_time(settings, entry))},
+      {"decided_at", unix_seconds(entry.decided_at)}};
+  if (const ModuleSet destroyed = destroyed_modules(run, entry.train); !destroyed.empty()) {
     row["destroyed_modules"] = destroyed.members();
   }
   for (const auto& [key, nodes] :
-       {std::pair("more_on", verdict.more_on), std::pair("maybe_more_on", verdict.maybe_more_on)}) {
+       {std::pair("more_on", entry.more_on), std::pair("maybe_more_on", entry.maybe_more_on)}) {
     for (const unsigned node : nodes.members()) row[key].push_back(node_name(storage_node(node)));
   }
   return row;
@@ -142,14 +142,14 @@ bool has_each_word(const Json& row, const std::string& words, Duration zone) {
 Json ledger_rows(const Client& client, RunId run, TrainId end, bool only_losses) {
   const RunSummary summary = client.summary(run);
   const SourceGaps gaps(client, summary.tracks, end, only_losses);
-  const Wanted is_loss = [&](const Verdict& it) {
+  const Wanted is_loss = [&](const LedgerRow& it) {
     return !is_whole(summary.run, it) || !gaps.of(it.train).empty();
   };
-  const auto verdicts = newest_verdicts(client, summary.run, end, only_losses ? is_loss : nullptr);
+  const auto entries = newest_rows(client, summary.run, end, only_losses ? is_loss : nullptr);
   Json rows = Json::array();
-  for (const Verdict& verdict : verdicts) {
-    rows.push_back(ledger_row(summary.run, verdict));
-    if (Json its = gaps.of(verdict.train); !its.empty()) rows.back()["missing_sources"] = its;
+  for (const LedgerRow& entry : entries) {
+    rows.push_back(ledger_row(summary.run, entry));
+    if (Json its = gaps.of(entry.train); !its.empty()) rows.back()["missing_sources"] = its;
   }
   return rows;
 }

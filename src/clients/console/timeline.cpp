@@ -15,12 +15,12 @@ std::int64_t second_of(WallTime time) { return time.time_since_epoch() / 1s; }
 
 }  // namespace
 
-void Timeline::add(std::size_t fragment_bytes, const Verdict& verdict, RunId run) {
-  const Decision decision{verdict.outcome, verdict.decided_at};
-  if (!decisions_.emplace(std::pair(run, verdict.train), decision).second) return;
-  Second& second = seconds_[second_of(verdict.decided_at)];
-  second.raw_bytes += verdict.present().size() * fragment_bytes;
-  second.stored_bytes += stored_bytes(verdict);
+void Timeline::add(std::size_t fragment_bytes, const LedgerRow& row, RunId run) {
+  const Decision decision{row.outcome, row.decided_at};
+  if (!decisions_.emplace(std::pair(run, row.train), decision).second) return;
+  Second& second = seconds_[second_of(row.decided_at)];
+  second.raw_bytes += row.present().size() * fragment_bytes;
+  second.stored_bytes += stored_bytes(row);
 }
 
 void Timeline::add_missing_source(RunId run, TrainId train) {

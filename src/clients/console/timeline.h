@@ -7,6 +7,7 @@
 #include "catalog/catalog.h"
 #include "catalog/phase_sums.h"
 #include "console/json.h"
+#include "catalog/ledger_row.h"
 
 namespace trainline::console {
 
@@ -21,8 +22,8 @@ class Timeline {
   // A detector that gives its own train IDs may change their timing.
   void follow(const Beat& beat) { beat_ = beat; }
 
-  // A verdict may be repeated.
-  void add(std::size_t fragment_bytes, const Verdict& verdict, RunId run = {});
+  // A row may be repeated.
+  void add(std::size_t fragment_bytes, const LedgerRow& row, RunId run = {});
   void add_missing_source(RunId run, TrainId train);
   void add(TrainId train, const TrainResult& result);
   void add(WallTime decided_at, const TrainWaits& waits);

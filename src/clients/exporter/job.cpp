@@ -1,6 +1,7 @@
 #include "exporter/job.h"
 
 #include "client/runs/ledger_pages.h"
+#include "catalog/saved_trains.h"
 
 namespace trainline::exporter {
 
@@ -26,7 +27,7 @@ const std::shared_ptr<const std::vector<Job::Range>>& Job::ranges() {
         {run(), index, std::move(*verdicts)},
         ledger,
         {Manifest::Batch::Kind::frames, index, run().range_first(index), run().range_last(index)}});
-    range.batch.saved_trains = range.files.saved().size();
+    range.batch.saved_trains = count_saved_trains(range.files.saved());
     for (const Verdict& verdict : range.files.saved()) {
       range.batch.stored_bytes += stored_bytes(verdict);
     }

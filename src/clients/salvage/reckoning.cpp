@@ -5,10 +5,12 @@
 #include <ranges>
 #include <string>
 #include <utility>
+#include <deque>
 
 #include "catalog/exports.h"
 #include "processing/parity/parity.h"
 #include "protocol/storage_pace.h"
+#include "catalog/ledger_row.h"
 
 namespace trainline {
 namespace {
@@ -59,8 +61,8 @@ void learn_digests(Verdict& verdict, ModuleSet missing, const Attempt& attempt,
   }
 }
 
-// The modules that one attempt gives. `decided` is the hall's verdict on the train.
-Verdict given_by(const Attempt& attempt, const Verdict& decided, unsigned modules,
+// The modules that one attempt gives. `decided` is the hall's verdict with that attempt, or null.
+Verdict given_by(const Attempt& attempt, const Verdict* decided, unsigned modules,
                  StoredPieces& pieces) {
   const PieceInfo& last = attempt.rbegin()->second;  // Parity, if it has any.
   Verdict verdict{.train = last.key.train, .attempt = last.key.attempt, .frames = last.frames};
@@ -77,52 +79,119 @@ Verdict given_by(const Attempt& attempt, const Verdict& decided, unsigned module
   }
   const ModuleSet missing = covered - verdict.present();
   if (missing.empty() || rows < missing.size()) return verdict;
-  if (decided.attempt == verdict.attempt && decided.present() == covered) {
-    for (const unsigned module : missing.members()) verdict.pieces[module] = decided.pieces[module];
+  if (decided != nullptr && decided->present() == covered) {
+    for (const unsigned module : missing.members()) {
+verdict.pieces[module] = decided->pieces[module];
+}
   } else {
     learn_digests(verdict, missing, attempt, pieces);
   }
   return verdict;
 }
 
-// The hall's own verdict, unless the folders have more of the train than that, or less.
-Verdict best_of(const std::map<AttemptId, Attempt>& attempts, const Verdict& decided,
-                unsigned modules, StoredPieces& pieces) {
-  Verdict best{.train = decided.train};
-  for (const Attempt& attempt : attempts | std::views::values) {
-    Verdict given = given_by(attempt, decided, modules, pieces);
-    if (given.attempt == decided.attempt && given.pieces == decided.pieces) {
-      if (best.present().size() <= decided.present().size()) best = decided;
-    } else if (given.present().size() > best.present().size()) {
-      best = std::move(given);
-      const PieceInfo& info = attempt.begin()->second;
-      best.triggered_at = info.triggered_at;
-      if (info.triggered_at != WallTime{}) best.time_quality = TimeQuality::measured;
-      for (const auto& [module, header] : info.out_of_step) {
-        if (module >= modules || !best.present().contains(module)) continue;
-        best.out_of_step[module] = header;
-        best.reason = Reason::out_of_step;
-      }
-      best.outcome = best.good().size() == modules ? Outcome::complete : Outcome::partial;
-    }
+// Adds what a piece's header says of its trains.
+void describe(Verdict& verdict, const PieceInfo& info) {
+  verdict.block = info.block;
+  verdict.triggered_at = info.triggered_at;
+  if (info.triggered_at != WallTime{}) verdict.time_quality = TimeQuality::measured;
+  for (const auto& [module, header] : info.out_of_step) {
+    if (module >= verdict.pieces.size() || !verdict.present().contains(module)) continue;
+    verdict.out_of_step[module] = header;
+    verdict.reason = Reason::out_of_step;
   }
-  return best.saved() || decided.saved() ? best : decided;
+  const bool is_whole = verdict.good().size() == verdict.pieces.size() && info.block.gaps.empty();
+  verdict.outcome = is_whole ? Outcome::complete : Outcome::partial;
 }
+
+// One train of a verdict.
+struct Entry {
+  const Verdict* verdict = nullptr;
+  std::uint32_t offset = 0;
+  std::size_t modules = 0;  // How many of them are stored.
+
+  [[nodiscard]] bool has_pieces_of(const Entry& other) const {
+    return other.verdict != nullptr && verdict->train == other.verdict->train &&
+           verdict->attempt == other.verdict->attempt && verdict->pieces == other.verdict->pieces;
+  }
+};
 
 // What the hall had decided and recorded, as far as any ledger or copy of the catalog tells.
 struct HallRecord {
-  std::map<TrainId, Verdict> verdicts;
+  std::deque<Verdict> verdicts;
+  std::map<TrainId, Entry> trains;
+  std::map<std::pair<TrainId, AttemptId>, const Verdict*> attempts;
   std::vector<Readings> readings;
   TrainId undecided{};
   std::string archive;  // If the range has been freed.
 
-  void add(const LedgerBlock& rows, const std::vector<Readings>& values) {
-    for (const Verdict& row : rows) {
-      Verdict& kept = verdicts.try_emplace(row.train, row).first->second;
-      if (row.present().size() > kept.present().size()) kept = row;
+  void add(const LedgerBlock& ledger, const std::vector<Readings>& values, std::uint64_t step) {
+    for (const Verdict& found : ledger) {
+      const Verdict& verdict = verdicts.emplace_back(found);
+      for (const LedgerRow& row : rows_of(verdict, step)) {
+        const Entry entry{&verdict, row.offset, row.present().size()};
+        const auto [kept, is_new] = trains.try_emplace(row.train, entry);
+        if (!is_new && entry.modules <= kept->second.modules) continue;
+        kept->second = entry;
+        attempts[{verdict.train, verdict.attempt}] = &verdict;
+      }
     }
     if (values.size() > readings.size()) readings = values;
   }
+};
+
+// The hall's own verdict, unless the folders have more of the train than that, or less.
+Entry best_of(std::span<const Entry> stored, const Entry& decided) {
+  Entry best;
+  for (const Entry& given : stored) {
+    if (given.has_pieces_of(decided)) {
+      if (best.modules <= decided.modules) best = decided;
+    } else if (given.modules > best.modules) {
+      best = given;
+    }
+  }
+  return best.modules != 0 || decided.modules != 0 ? best : decided;
+}
+
+// Makes verdicts that count for just the trains that they were chosen for.
+class LedgerMaker {
+ public:
+  void add(TrainId train, const Entry& entry, const std::string& detail) {
+    if (entry.verdict == nullptr) {
+      chosen_.push_back({{.train = train, .detail = detail}, {true}});
+      return;
+    }
+    const auto [place, is_new] = places_.try_emplace({entry.verdict, detail}, chosen_.size());
+    if (is_new) {
+      chosen_.push_back({*entry.verdict, std::vector<bool>(std::max(entry.verdict->block.count, 1U))});
+      if (!detail.empty()) {
+        chosen_.back().verdict.detail = detail;
+        for (BlockGap& gap : chosen_.back().verdict.block.gaps) gap.detail = detail;
+      }
+    }
+    chosen_[place->second].counts[entry.offset] = true;
+  }
+
+  LedgerBlock finish() {
+    LedgerBlock ledger;
+    for (auto& [verdict, counts] : chosen_) {
+      verdict.trimmed.clear();
+      for (std::uint32_t offset = 0; offset < counts.size(); ++offset) {
+        if (counts[offset]) continue;
+        if (offset == 0 || counts[offset - 1]) verdict.trimmed.push_back({offset, 0});
+        ++verdict.trimmed.back().count;
+      }
+      ledger.push_back(std::move(verdict));
+    }
+    return ledger;
+  }
+
+ private:
+  struct Chosen {
+    Verdict verdict;
+    std::vector<bool> counts;  // By offset.
+  };
+  std::vector<Chosen> chosen_;
+  std::map<std::pair<const Verdict*, std::string>, std::size_t> places_;
 };
 
 }  // namespace
@@ -130,43 +199,60 @@ struct HallRecord {
 Reckoning reckon(const Run& run, RangeKey range, std::span<const Run* const> known,
                  StoredPieces& pieces) {
   const std::vector<PieceInfo> listed = pieces.list(range);
-  std::map<TrainId, std::map<AttemptId, Attempt>> attempts;
+  std::map<std::pair<TrainId, AttemptId>, Attempt> attempts;
   for (const PieceInfo& info : listed) {
     if (!is_of_train(info.key.part) || info.key.attempt == kTrialAttempt) continue;
-    attempts[info.key.train][info.key.attempt][info.key.part] = info;
+    attempts[{info.key.train, info.key.attempt}][info.key.part] = info;
   }
   HallRecord record;
   const std::vector<StoredLedger> ledgers = ledgers_in(listed, pieces);
-  for (const StoredLedger& ledger : ledgers) record.add(ledger.verdicts, ledger.readings);
+  for (const StoredLedger& it : ledgers) record.add(it.verdicts, it.readings, run.step());
   for (const Run* copy : known) {
-    record.add(copy->ledger_block(range.index), copy->readings_of(range.index));
+    record.add(copy->ledger_block(range.index), copy->readings_of(range.index), run.step());
     record.undecided = std::max(record.undecided, copy->undecided);
     if (const Export* archive = freed_to(*copy, range.index)) record.archive = archive->folder;
   }
 
+  const unsigned modules = run.settings.shape.modules;
+  std::deque<Verdict> given;
+  std::map<TrainId, std::vector<Entry>> stored;
+  for (const auto& [id, attempt] : attempts) {
+    Verdict& verdict = given.emplace_back(given_by(attempt, record.attempts[id], modules, pieces));
+    describe(verdict, attempt.begin()->second);
+    for (const LedgerRow& row : rows_of(verdict, run.step())) {
+      stored[row.train].push_back({&verdict, row.offset, row.present().size()});
+    }
+  }
+
   Reckoning reckoning{.readings = std::move(record.readings)};
+  LedgerMaker maker;
   for (TrainId train = run.range_first(range.index); train <= run.range_last(range.index);
        train = train + run.step()) {
-    const auto [entry, is_unknown] = record.verdicts.try_emplace(train, Verdict{.train = train});
-    const Verdict& decided = entry->second;
-    Verdict& verdict = reckoning.verdicts.emplace_back(
-        best_of(attempts[train], decided, run.settings.shape.modules, pieces));
-    if (verdict.present().size() < decided.present().size()) {
+    const Entry decided = record.trains[train];
+    const bool is_unknown = decided.verdict == nullptr;
+    const Entry best = best_of(stored[train], decided);
+    std::string detail;
+    if (best.modules < decided.modules) {
       const bool is_freed = !record.archive.empty();
       ++(is_freed ? reckoning.freed : reckoning.damaged);
-      verdict.detail = is_freed ? "salvage: the hall had freed it for " + record.archive
-                                : "salvage: the folders have less of it than was saved";
-    } else if (verdict != decided) {
+      detail = is_freed ? "salvage: the hall had freed it for " + record.archive
+                        : "salvage: the folders have less of it than was saved";
+    } else if (best.verdict != decided.verdict) {
       ++reckoning.unconfirmed;
-      const bool is_whole = verdict.present().size() == run.settings.shape.modules;
-      reckoning.unknown += is_unknown && !is_whole && train < record.undecided ? 1 : 0;
-      verdict.detail = "salvage: stored, but no verdict in the folders confirms it";
+      reckoning.unknown += is_unknown && best.modules < modules && train < record.undecided ? 1 : 0;
+      detail = "salvage: stored, but no verdict in the folders confirms it";
     } else if (is_unknown) {
       reckoning.unknown += known.empty() || train < record.undecided ? 1 : 0;
-      verdict.detail = "salvage: the folders have neither a verdict nor a piece of it";
+      detail = "salvage: the folders have neither a verdict nor a piece of it";
     }
+    maker.add(train, best, detail);
+  }
+  reckoning.verdicts = maker.finish();
+  for (Verdict& verdict : reckoning.verdicts) {
     // Its hits and regions cannot be told without the tuning that they were found with.
-    if (known.empty() || !run.is_in_tune(verdict)) verdict.result.reset();
+    if (!known.empty() && run.is_in_tune(verdict)) continue;
+    verdict.result.reset();
+    verdict.results.clear();
   }
   for (const StoredLedger& ledger : ledgers) {
     if (ledger.verdicts == reckoning.verdicts &&
@@ -177,15 +263,22 @@ Reckoning reckon(const Run& run, RangeKey range, std::span<const Run* const> kno
   return reckoning;
 }
 
-std::optional<TrainId> newest_train(RangeKey range, StoredPieces& pieces) {
+std::optional<TrainId> newest_train(const Run& run, RangeKey range,
+                                    std::span<const Run* const> known, StoredPieces& pieces) {
   std::optional<TrainId> newest;
   const std::vector<PieceInfo> listed = pieces.list(range);
+  for (const StoredLedger& ledger : ledgers_in(listed, pieces)) {
+    const LedgerRows rows = rows_of(ledger.verdicts, run.step());
+    if (!rows.empty()) newest = std::max(newest, std::optional(rows.back().train));
+  }
+  // A run may have been stopped within a block. Only a range that is whole has a ledger.
+  std::optional<TrainId> end = newest;
+  for (const Run* copy : known) end = std::max(end, copy->last);
   for (const PieceInfo& info : listed) {
     if (!is_of_train(info.key.part) || info.key.attempt == kTrialAttempt) continue;
-    newest = std::max(newest, std::optional(info.key.train));
-  }
-  for (const StoredLedger& ledger : ledgers_in(listed, pieces)) {
-    for (const Verdict& row : ledger.verdicts) newest = std::max(newest, std::optional(row.train));
+    TrainId last = info.key.train + (std::max(info.block.count, 1U) - 1) * run.step();
+    if (end && *end >= info.key.train) last = std::min(last, *end);
+    newest = std::max(newest, std::optional(last));
   }
   return newest;
 }

@@ -12,7 +12,7 @@ namespace trainline {
 // The ledger of one range as the folders bear it out. A row has a module only if that can be read
 // or rebuilt, whatever the hall decided, and its detail says so where the two differ.
 struct Reckoning {
-  LedgerBlock verdicts;  // One for each train.
+  LedgerBlock verdicts;  // In the order of their first rows, which are one for each train.
   std::vector<Readings> readings;
   std::optional<Digest> stored_as;  // If a stored ledger says just this.
   std::uint64_t unconfirmed = 0;    // Trains with modules that no verdict calls saved.
@@ -27,6 +27,6 @@ Reckoning reckon(const Run& run, RangeKey range, std::span<const Run* const> kno
                  StoredPieces& pieces);
 
 // The newest train of which the range has a piece or a row.
-std::optional<TrainId> newest_train(RangeKey range, StoredPieces& pieces);
+std::optional<TrainId> newest_train(const Run& run, RangeKey range, std::span<const Run* const> known, StoredPieces& pieces);
 
 }  // namespace trainline

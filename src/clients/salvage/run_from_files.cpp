@@ -6,6 +6,7 @@
 
 #include "catalog/ledger_encoding.h"
 #include "files/hdf5.h"
+#include "catalog/ledger_row.h"
 
 namespace trainline {
 namespace {
@@ -74,15 +75,16 @@ TrainId first_train(const RunSettings& settings, StoredPieces& pieces) {
     const std::optional<Piece> ledger = pieces.read(ledger_key(range));
     const std::optional<LedgerBlock> rows = ledger ? decode_ledger(ledger->bytes) : std::nullopt;
     if (!rows || rows->empty()) continue;
-    return rows->front().train -
+    return rows_of(*rows, settings.beat.step).at(0).train -
            std::uint64_t{range.index} * settings.trains_per_file * settings.beat.step;
   }
   throw std::runtime_error("the folders have no label, ledger or copy of the catalog for it");
 }
 
-std::uint32_t step_of(const FoundRun& found, const RunSettings& settings, StoredPieces& pieces,
+std::uint32_t step_of(const FoundRun& found, const FileContents& contents, StoredPieces& pieces,
                       RangeKey range) {
-  if (found.label) return found.label->trains_per_file / settings.trains_per_file;
+  if (found.label) return found.label->trains_per_file / contents.settings.trains_per_file;
+  if (!contents.stretches.empty()) return contents.stretches.front().step;
   const std::optional<Piece> ledger = pieces.read(ledger_key(range));
   const std::optional<LedgerBlock> rows = ledger ? decode_ledger(ledger->bytes) : std::nullopt;
   return rows && rows->size() > 1 ? (*rows)[1].train - (*rows)[0].train : 1;
@@ -105,7 +107,7 @@ DescribedRun run_from_files(const FoundRun& found, StoredPieces& pieces) {
     if (!described) {
       const FileContents contents = file->second.described();
       described = {{.id = found.id, .settings = contents.settings}};
-      described->run.settings.beat.step = step_of(found, contents.settings, pieces, range);
+      described->run.settings.beat.step = step_of(found, contents, pieces, range);
     }
     read_hdf5(file->first, described->run.settings);
     while (const auto other = pieces.hdf5_file(range, seen)) {

@@ -17,6 +17,7 @@
 #include "salvage/folder_host.h"
 #include "salvage/reckoning.h"
 #include "salvage/run_from_files.h"
+#include "catalog/ledger_row.h"
 
 namespace trainline {
 namespace {
@@ -78,9 +79,10 @@ class RunSalvage {
   [[nodiscard]] bool has_trains() const { return !pieces_.ranges().empty(); }
 
   void perform() {
-    const std::optional<TrainId> newest = check_files();
+    check_files();
     copies_.empty() ? describe_from_files() : describe_from_catalog();
     if (run_.settings.source) report_.source = run_.settings.source->name;
+    const std::optional<TrainId> newest = find_newest();
     require_one_run(newest);
     run_.last = std::max(run_.last, newest);
     reckon_ranges();
@@ -91,12 +93,18 @@ class RunSalvage {
   }
 
  private:
-  std::optional<TrainId> check_files() {
-    std::optional<TrainId> newest;
+  void check_files() {
     for (const RangeKey range : pieces_.ranges()) {
       heed_interruption();
       pieces_.check(range);
-      newest = std::max(newest, newest_train(range, pieces_));
+    }
+  }
+
+  std::optional<TrainId> find_newest() {
+    std::optional<TrainId> newest;
+    for (const RangeKey range : pieces_.ranges()) {
+      heed_interruption();
+      newest = std::max(newest, newest_train(run_, range, known_, pieces_));
     }
     return newest;
   }
@@ -221,7 +229,9 @@ class RunSalvage {
       placement.ledger = *reckoning.stored_as;
       return;
     }
-    for (const Verdict& verdict : reckoning.verdicts) run_.verdicts[verdict.train] = verdict;
+    for (const Verdict& verdict : reckoning.verdicts) {
+      run_.verdicts[rows_of(verdict, run_.step()).front().train] = verdict;
+    }
     for (Readings& readings : reckoning.readings)
       std::swap(run_.readings[readings.first], readings);
   }

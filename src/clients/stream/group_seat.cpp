@@ -23,13 +23,13 @@ void GroupSeat::on_deal(const StreamDeal& deal) {
   if (wish_.step == Step::idle) return;
 
   const GroupState::Hand* mine = hand();
-  if (dealt_ && (mine == nullptr || mine->train != dealt_->key())) {
+  if (dealt_ && (mine == nullptr || mine->train != dealt_->key)) {
     dealt_.reset();
     wish_.train = {};
     set_step(Step::asking);
   }
   if (!dealt_ && mine != nullptr && deal.verdict) {
-    dealt_ = {mine->train.run, *deal.verdict};
+    dealt_ = {mine->train, *deal.verdict};
     wish_.train = mine->train;
   }
 }

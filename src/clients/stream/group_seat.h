@@ -9,13 +9,12 @@
 namespace trainline {
 
 // A worker's side of the dealing of trains (protocol/messages/stream_messages.h). It asks for one
-// train at a time. The train that it is dealt may be withdrawn until it has been taken.
+// train, or block, at a time. The train that it is dealt may be withdrawn until it has been taken.
 class GroupSeat {
  public:
   struct Dealt {
-    RunId run{};
+    TrainKey key;
     Verdict verdict;
-    [[nodiscard]] TrainKey key() const { return {run, verdict.train}; }
   };
 
   GroupSeat(Host& host, const Config& config, std::string group, Duration max_lag);

@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "base/crc.h"
-#include "catalog/trigger_time.h"
+#include "catalog/ledger_row.h"
 
 namespace trainline {
 namespace {
@@ -131,19 +131,22 @@ void StreamWorker::advance() {
     return;
   }
   if (const std::optional<std::uint64_t> skipped = seat_->collect()) {
-    job_->train.skipped = *skipped;
-    hooks_.on_train(std::move(std::exchange(job_, {})->train));
+    std::vector<StreamedTrain> trains;
+    for (TrainRenderer::Order& order : job_->trains) trains.push_back(std::move(order.train));
+    trains.front().skipped = *skipped;
+    job_.reset();
+    hooks_.on_trains(std::move(trains));
   }
   const std::optional<GroupSeat::Dealt>& dealt = seat_->dealt();
-  if (job_ && (!dealt || dealt->key() != job_->train.key)) job_.reset();
+  if (job_ && (!dealt || dealt->key != job_->key)) job_.reset();
   if (!dealt || !seat_->is_asking()) return;
-  const Run* run = session_.catalog().find(dealt->run);
+  const Run* run = session_.catalog().find(dealt->key.run);
   if (run == nullptr) {
     // Unless it has been deleted, this worker's catalog is behind the dealer's.
-    if (dealt->run <= session_.catalog().newest_run()) seat_->fail();
+    if (dealt->key.run <= session_.catalog().newest_run()) seat_->fail();
     return;
   }
-  if (!job_) begin(*run, dealt->verdict);
+  if (!job_) begin(*run, *dealt);
   if (job_->phase == Job::Phase::fetching) render(*run);
   if (job_->phase == Job::Phase::rendered) finish(*run);
   // Until it is taken, it goes to another worker if this one dies.
@@ -151,17 +154,24 @@ void StreamWorker::advance() {
   if (job_->phase == Job::Phase::failed) seat_->fail();
 }
 
-void StreamWorker::begin(const Run& run, const Verdict& verdict) {
+void StreamWorker::begin(const Run& run, const GroupSeat::Dealt& dealt) {
   const RunSettings& settings = run.settings;
-  job_ = std::make_shared<Job>();
-  job_->train = {.key = {run.id, verdict.train},
-                 .triggered = trigger_time(settings, verdict),
-                 .missing = ModuleSet::first(settings.shape.modules) - verdict.good()};
+  const Verdict& verdict = dealt.verdict;
+  job_ = std::make_shared<Job>(Job{.key = dealt.key});
   // Raw frames get the constants with which their builder measured them. A result that only
   // counts saturated pixels names none.
-  const bool was_measured = verdict.result && verdict.result->dark_run != RunId{};
+  RunId measured_with{};
+  for (const LedgerRow& row : rows_of(verdict, run.step())) {
+    if (row.good().empty()) continue;
+    job_->trains.push_back(
+        {.train = {.key = {run.id, row.train},
+                   .triggered = trigger_time(settings, row),
+                   .missing = ModuleSet::first(settings.shape.modules) - row.good()},
+         .offset = row.offset});
+    if (row.result && measured_with == RunId{}) measured_with = row.result->dark_run;
+  }
   job_->dark = settings.needs_constants() ? settings.dark_run
-               : was_measured             ? verdict.result->dark_run
+               : measured_with != RunId{} ? measured_with
                                           : constants_.newest_loaded();
   const auto refuse = [&](std::string_view cause) {
     job_->phase = Job::Phase::failed;
@@ -185,17 +195,28 @@ void StreamWorker::begin(const Run& run, const Verdict& verdict) {
         "cannot be calibrated");
   }
 
-  std::vector<NodeId> builders;
-  const auto [first, last] = sightings_.equal_range(job_->train.key);
-  for (const auto& [builder, live] : std::ranges::subrange(first, last) | std::views::values) {
-    if (live.modules != verdict.good() || live.tuning != run.tuning_of(verdict)) continue;
-    builders.push_back(builder);
-    job_->hits = hits_and_unmeasured(live);
-  }
-  const bool can_select = !options_.frames.only_hits || !builders.empty();
+  std::vector<NodeId> builders = find_builders(run, verdict);
+  const auto has_hits = [](const TrainRenderer::Order& it) { return it.hits.has_value(); };
+  const bool can_select = !job_->trains.empty() &&
+                          (!options_.frames.only_hits || std::ranges::all_of(job_->trains, has_hits));
   job_->phase = can_select ? Job::Phase::fetching : Job::Phase::failed;
   fetcher_.begin(run.range_of(verdict.train), verdict, std::move(builders));
   host_.tick_within(kBusyTick);
+}
+
+// Those that have told of the attempt. It also notes the hits that they found.
+std::vector<NodeId> StreamWorker::find_builders(const Run& run, const Verdict& verdict) {
+  std::vector<NodeId> builders;
+  const ModuleSet all = ModuleSet::first(run.settings.shape.modules);
+  for (TrainRenderer::Order& order : job_->trains) {
+    const auto [first, last] = sightings_.equal_range(order.train.key);
+    for (const auto& [builder, live] : std::ranges::subrange(first, last) | std::views::values) {
+      if (live.modules != all - order.train.missing || live.tuning != run.tuning_of(verdict)) continue;
+      if (std::ranges::count(builders, builder) == 0) builders.push_back(builder);
+      order.hits = hits_and_unmeasured(live);
+    }
+  }
+  return builders;
 }
 
 void StreamWorker::render(const Run& run) {
@@ -212,24 +233,26 @@ void StreamWorker::render(const Run& run) {
   }
   if (progress != TrainFetcher::Progress::whole) return;
   job_->phase = Job::Phase::rendering;
-  const auto train = std::make_shared<StreamedTrain>(job_->train);
+  const auto trains = std::make_shared<std::vector<TrainRenderer::Order>>(job_->trains);
   host_.offload(
       Host::Pool::compute,
-      [this, train, renderer = renderer_, pieces = fetcher_.take(), hits = job_->hits] {
-        renderer->render(pieces, options_.frames, hits, options_.threads, arrays_, *train);
+      [this, trains, renderer = renderer_, pieces = fetcher_.take()] {
+        renderer->render(pieces, options_.frames, options_.threads, arrays_, *trains);
       },
-      [this, train, job = job_](const std::exception_ptr& error) {
-        job->train = std::move(*train);
+      [this, trains, job = job_](const std::exception_ptr& error) {
+        job->trains = std::move(*trains);
         job->phase = error ? Job::Phase::failed : Job::Phase::rendered;
         advance();
       });
 }
 
 void StreamWorker::finish(const Run& run) {
-  StreamedTrain& train = job_->train;
-  if (values_until_ < train.triggered) return;
+  if (values_until_ < job_->trains.back().train.triggered) return;
+  for (TrainRenderer::Order& order : job_->trains) {
+  StreamedTrain& train = order.train;
   train.values = devices_.sample(run.settings.beat.from(Anchor{train.key.train, train.triggered}),
                                  train.key.train, train.key.train);
+}
   job_->phase = Job::Phase::ready;
 }
 

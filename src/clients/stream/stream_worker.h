@@ -15,14 +15,14 @@
 namespace trainline {
 
 // One worker of a stream, as a node that dials the control nodes, builders and storage nodes. For
-// each call of ask() it is dealt a train, fetches and calibrates it, and then takes it.
+// each call of ask() it is dealt a train or a block, fetches and calibrates it, and then takes it.
 // It throws ClientError if it cannot go on.
 class StreamWorker final : public Node {
  public:
   struct Hooks {
     std::function<void(const GroupState&)> on_group;  // First when it has joined.
     std::function<bool()> offer;  // A train is ready. Is the program there for it?
-    std::function<void(StreamedTrain)> on_train;
+    std::function<void(std::vector<StreamedTrain>)> on_trains;
     std::function<void(const ClientError&)> on_unusable;  // The train is skipped. It still asks.
   };
 
@@ -71,9 +71,9 @@ class StreamWorker final : public Node {
   struct Job {
     enum class Phase : std::uint8_t { fetching, rendering, rendered, ready, failed };
     Phase phase = Phase::fetching;
-    StreamedTrain train;
+    TrainKey key;
+    std::vector<TrainRenderer::Order> trains;  // Those that are saved.
     RunId dark{};
-    std::vector<std::uint32_t> hits;
   };
 
   void note(NodeId builder, const LiveTrain& live);
@@ -81,7 +81,8 @@ class StreamWorker final : public Node {
   [[nodiscard]] bool is_prepared();
   [[nodiscard]] WallTime hall_time() { return session_.hall_time().value_or(host_.wall()); }
   void advance();
-  void begin(const Run& run, const Verdict& verdict);
+  void begin(const Run& run, const GroupSeat::Dealt& dealt);
+  std::vector<NodeId> find_builders(const Run& run, const Verdict& verdict);
   void render(const Run& run);
   void finish(const Run& run);
 

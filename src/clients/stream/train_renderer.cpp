@@ -24,32 +24,40 @@ TrainRenderer::TrainRenderer(const Run& run, const Run& dark, std::vector<Piece>
 }
 
 void TrainRenderer::render(const std::vector<Bytes>& pieces, const FrameSelection& selection,
-                           const std::vector<std::uint32_t>& hits, unsigned threads,
-                           ArrayPool& arrays, StreamedTrain& train) {
+                           unsigned threads, ArrayPool& arrays, std::span<Order> orders) {
   std::call_once(made_, [this] {
     for (unsigned module = 0; module < constants_.size(); ++module) {
       calibrators_.emplace_back(dark_shape_, module, constants_[module].bytes, settings_.processing,
                                 settings_.conversion, !settings_.notes_unstated);
     }
   });
-  const auto any = std::ranges::find_if_not(pieces, &Bytes::empty);
-  const auto index =
-      any == pieces.end() ? std::nullopt : read_piece_index(any->span(), any->size());
-  if (!index) throw DamagedPiece(any - pieces.begin());
-  for (const Chunk& chunk : index->chunks) {
-    if (selection.only_hits && !std::ranges::binary_search(hits, chunk.position)) continue;
-    if (selection.pulses && std::ranges::count(*selection.pulses, chunk.pulse_id()) == 0) continue;
-    train.positions.push_back(chunk.position);
-    train.pulses.push_back(chunk.pulse_id());
+  std::map<unsigned, std::optional<PieceIndex>> indexes;  // By module.
+  for (Order& order : orders) {
+    const unsigned any = (ModuleSet::first(pieces.size()) - order.train.missing).members().at(0);
+    std::optional<PieceIndex>& index = indexes[any];
+    if (!index) index = read_piece_index(pieces[any].span(), pieces[any].size());
+    if (!index) throw DamagedPiece(any);
+    for (const Chunk& chunk : std::ranges::equal_range(index->chunks, order.offset, {}, &Chunk::train)) {
+      if (selection.only_hits && !std::ranges::binary_search(order.hits.value(), chunk.position)) continue;
+      if (selection.pulses && std::ranges::count(*selection.pulses, chunk.pulse_id()) == 0) continue;
+      order.train.positions.push_back(chunk.position);
+      order.train.pulses.push_back(chunk.pulse_id());
+    }
+    decode(pieces, threads, arrays, order);
   }
+}
 
+void TrainRenderer::decode(const std::vector<Bytes>& pieces, unsigned threads, ArrayPool& arrays,
+                           Order& order) {
+  StreamedTrain& train = order.train;
+  const std::vector<std::uint32_t> offsets(pieces.size(), order.offset);
   Shape& shape = train.shape = settings_.shape;
   shape.frames = train.positions.size();
   const std::size_t pixels = std::size_t{shape.frames} * shape.modules * shape.frame_pixels();
   train.pixels = arrays.allocate(pixels * sizeof(float));
   decode_train<float>(
       {shape.modules, train.positions, shape.as_stored(settings_.processing).frame_words(),
-       [&](std::size_t module) { return pieces[module]; }},
+       [&](std::size_t module) { return train.missing.contains(module) ? Bytes{} : pieces[module]; }, offsets},
       {reinterpret_cast<float*>(train.pixels.data()), pixels}, threads,
       [this](std::size_t module, const Chunk& chunk, Planes planes, std::span<float> place) {
         const auto cell = cells_.find({module, chunk.row()});

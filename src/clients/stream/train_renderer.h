@@ -2,6 +2,8 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "catalog/run.h"
@@ -18,13 +20,19 @@ class TrainRenderer {
   TrainRenderer(const Run& run, const Run& dark, std::vector<Piece> constants);
 
   [[nodiscard]] bool suits(RunId run, RunId dark) const { return run == run_ && dark == dark_; }
-  // Fills in the train's frames and what describes them. Throws if a piece is malformed.
-  // `hits` are positions, and matter only if the selection asks for them.
-  void render(const std::vector<Bytes>& pieces, const FrameSelection& selection,
-              const std::vector<std::uint32_t>& hits, unsigned threads, ArrayPool& arrays,
-              StreamedTrain& train);
+
+  struct Order {
+    StreamedTrain train;
+    std::uint32_t offset = 0;                        // In its block.
+    std::optional<std::vector<std::uint32_t>> hits;  // Positions, if the selection asks for them.
+  };
+  // Fills in each train's frames and what describes them. Throws if a piece is malformed.
+  void render(const std::vector<Bytes>& pieces, const FrameSelection& selection, unsigned threads,
+              ArrayPool& arrays, std::span<Order> orders);
 
  private:
+  void decode(const std::vector<Bytes>& pieces, unsigned threads, ArrayPool& arrays, Order& order);
+
   RunId run_;
   RunId dark_;
   RunSettings settings_;

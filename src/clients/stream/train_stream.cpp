@@ -6,6 +6,9 @@
 #include <condition_variable>
 #include <mutex>
 #include <thread>
+#include <deque>
+#include <algorithm>
+#include <iterator>
 
 #include "device_recorder/recorder.h"
 #include "net/socket_host.h"
@@ -62,7 +65,8 @@ class TrainStream::Engine {
               offered_ = !wanted_;
               return wanted_;
             },
-        .on_train = [this](StreamedTrain train) { publish([&] { train_ = std::move(train); }); },
+        .on_trains = [this](std::vector<StreamedTrain> trains) {
+ publish([&] { std::ranges::move(trains, std::back_inserter(trains_)); is_unused_ = true; }); },
         .on_unusable =
             [this](const ClientError& error) {
               publish([&] {
@@ -91,18 +95,19 @@ class TrainStream::Engine {
     std::unique_lock lock(mutex_);
     if (!changed_.wait_for(lock, timeout, [this] { return !is_awaited_; })) return std::nullopt;
     was_refused_ = false;
+    if (!asked_ && !trains_.empty()) return take();
     if (!std::exchange(asked_, true)) host_.post([this] { worker_->ask(); });
     const bool is_ready = std::exchange(offered_, false);
     wanted_ = is_awaited_ = true;
     changed_.wait_for(lock, is_ready ? std::max(timeout, kTimeToTake) : timeout,
-                      [this] { return train_ || passing_error_ || ended_; });
+                      [this] { return !trains_.empty() || passing_error_ || ended_; });
     is_awaited_ = false;
     changed_.notify_all();
-    wanted_ = is_ready && !train_;
+    wanted_ = is_ready && trains_.empty();
     was_refused_ = passing_error_ != nullptr;
     if (passing_error_) std::rethrow_exception(std::exchange(passing_error_, {}));
-    asked_ = !train_;
-    return std::exchange(train_, {});
+    asked_ = trains_.empty();
+    return asked_ ? std::nullopt : std::optional(take());
   }
 
   Counts counts() {
@@ -113,7 +118,7 @@ class TrainStream::Engine {
   void close() {
     host_.post([this] {
       bool unused = false;
-      publish([&] { unused = std::exchange(train_, {}).has_value(); });
+      publish([&] { unused = std::exchange(is_unused_, false); trains_.clear(); });
       worker_->leave(unused, [this] { host_.stop(); });
     });
     std::unique_lock lock(mutex_);
@@ -123,6 +128,13 @@ class TrainStream::Engine {
   [[nodiscard]] bool is_forked() const { return getpid() != pid_; }
 
  private:
+  StreamedTrain take() {
+    StreamedTrain train = std::move(trains_.front());
+    trains_.pop_front();
+    is_unused_ = false;
+    return train;
+  }
+
   void serve() {
     try {
       host_.run(*worker_);
@@ -153,7 +165,8 @@ class TrainStream::Engine {
   bool wanted_ = false;       // A call is waiting, or has come for the train that is ready.
   bool offered_ = false;      // A train has become ready since the last call.
   bool was_refused_ = false;  // The last call threw, so errors until the next are no news.
-  std::optional<StreamedTrain> train_;
+  std::deque<StreamedTrain> trains_;  // What is left of those that it was last dealt.
+  bool is_unused_ = false;  // The program has had none of them.
   std::exception_ptr passing_error_;
   std::exception_ptr fatal_error_;
   bool ended_ = false;

@@ -22,8 +22,8 @@
 namespace trainline::cli {
 namespace {
 
-ModuleSet missing_modules(const RunSettings& settings, const Verdict& verdict) {
-  return ModuleSet::first(settings.shape.modules) - verdict.good();
+ModuleSet missing_modules(const RunSettings& settings, const LedgerRow& row) {
+  return ModuleSet::first(settings.shape.modules) - row.good();
 }
 
 // A shift has 432,000 rows, so these go straight into one buffer.
@@ -33,16 +33,16 @@ class RowPrinter {
   RowPrinter(bool json, std::optional<Run> run, std::vector<SourceLedger> sources)
       : json_(json), run_(std::move(run)), sources_(std::move(sources)) {}
 
-  void print(const RunSettings& settings, std::span<const Verdict> verdicts) {
+  void print(const RunSettings& settings, std::span<const LedgerRow> rows) {
     text_.clear();
     if (!json_ && !std::exchange(headed_, true)) {
       fmt::format_to(out(), kRow, "TRAIN", "TRIGGERED", "OUTCOME", "FRAMES", "DECIDED", "");
     }
-    for (const Verdict& verdict : verdicts) {
+    for (const LedgerRow& row : rows) {
       if (json_) {
-        add_json(settings, verdict);
+        add_json(settings, row);
       } else {
-        add_text(settings, verdict);
+        add_text(settings, row);
       }
     }
     print_now({text_.data(), text_.size()});
@@ -53,27 +53,27 @@ class RowPrinter {
 
   fmt::appender out() { return fmt::appender(text_); }
 
-  [[nodiscard]] ModuleSet destroyed_of(const Verdict& verdict) const {
-    return run_ ? destroyed_modules(*run_, verdict.train) : ModuleSet{};
+  [[nodiscard]] ModuleSet destroyed_of(const LedgerRow& row) const {
+    return run_ ? destroyed_modules(*run_, row.train) : ModuleSet{};
   }
 
-  void add_json(const RunSettings& settings, const Verdict& verdict) {
-    const std::int64_t triggered = trigger_time(settings, verdict).time_since_epoch() / 1us;
-    const std::int64_t decided = verdict.decided_at.time_since_epoch() / 1us;
+  void add_json(const RunSettings& settings, const LedgerRow& row) {
+    const std::int64_t triggered = trigger_time(settings, row).time_since_epoch() / 1us;
+    const std::int64_t decided = row.decided_at.time_since_epoch() / 1us;
     constexpr std::int64_t kSecond = 1'000'000;
     fmt::format_to(
         out(),
         FMT_COMPILE(R"({{"train_id":{},"outcome":"{}","missing_modules":[{}],"reason":{},)"
                     R"("frames":{},"triggered_at":{}.{:06},"decided_at":{}.{:06},"bytes":{}{}}})"
                     "\n"),
-        raw(verdict.train), outcome_name(verdict),
-        fmt::to_string(fmt::join(missing_modules(settings, verdict).members(), ",")),
-        reason_json(verdict), verdict.saved() ? verdict.frames : 0, triggered / kSecond,
-        triggered % kSecond, decided / kSecond, decided % kSecond, stored_bytes(verdict),
-        lost_packets_json(verdict) + trigger_json(verdict) +
-            (is_unverified(settings, verdict) ? R"(,"unverified":true)" : "") +
-            destroyed_json(destroyed_of(verdict)) + nodes_json("more_on", verdict.more_on) +
-            nodes_json("maybe_more_on", verdict.maybe_more_on) + sources_json(verdict.train));
+        raw(row.train), outcome_name(row),
+        fmt::to_string(fmt::join(missing_modules(settings, row).members(), ",")),
+        reason_json(row), row.saved() ? row.frames : 0, triggered / kSecond,
+        triggered % kSecond, decided / kSecond, decided % kSecond, stored_bytes(row),
+        lost_packets_json(row) + trigger_json(row) +
+            (is_unverified(settings, row) ? R"(,"unverified":true)" : "") +
+            destroyed_json(destroyed_of(row)) + nodes_json("more_on", row.more_on) +
+            nodes_json("maybe_more_on", row.maybe_more_on) + sources_json(row.train));
   }
 
   [[nodiscard]] std::string sources_json(TrainId train) const {
@@ -92,16 +92,16 @@ class RowPrinter {
     return fmt::format(R"(,"destroyed_modules":[{}])", fmt::join(modules.members(), ","));
   }
 
-  static std::string trigger_json(const Verdict& verdict) {
-    if (verdict.time_quality == TimeQuality::scheduled) return {};
-    return fmt::format(R"(,"time_quality":"{}","out_of_step":[{}])", name_of(verdict.time_quality),
-                       fmt::join((verdict.present() - verdict.good()).members(), ","));
+  static std::string trigger_json(const LedgerRow& row) {
+    if (row.time_quality == TimeQuality::scheduled) return {};
+    return fmt::format(R"(,"time_quality":"{}","out_of_step":[{}])", name_of(row.time_quality),
+                       fmt::join((row.present() - row.good()).members(), ","));
   }
 
-  static std::string lost_packets_json(const Verdict& verdict) {
-    if (verdict.lost_packets.empty()) return {};
+  static std::string lost_packets_json(const LedgerRow& row) {
+    if (row.lost_packets.empty()) return {};
     nlohmann::json counts;
-    for (const auto& [module, count] : verdict.lost_packets) counts[std::to_string(module)] = count;
+    for (const auto& [module, count] : row.lost_packets) counts[std::to_string(module)] = count;
     return R"(,"lost_packets":)" + counts.dump();
   }
 
@@ -112,51 +112,51 @@ class RowPrinter {
     return fmt::format(R"(,"{}":{})", key, names.dump());
   }
 
-  std::string_view reason_json(const Verdict& verdict) {
-    if (verdict.outcome == Outcome::complete) return "null";
-    if (quoted_reason_.empty() || reason_ != std::pair(verdict.reason, verdict.detail)) {
-      reason_ = {verdict.reason, verdict.detail};
-      quoted_reason_ = nlohmann::json(reason_text(verdict))
+  std::string_view reason_json(const LedgerRow& row) {
+    if (row.outcome == Outcome::complete) return "null";
+    if (quoted_reason_.empty() || reason_ != std::pair(row.reason, row.detail)) {
+      reason_ = {row.reason, row.detail};
+      quoted_reason_ = nlohmann::json(reason_text(row))
                            .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
     }
     return quoted_reason_;
   }
 
-  void add_text(const RunSettings& settings, const Verdict& verdict) {
-    const WallTime triggered = trigger_time(settings, verdict);
+  void add_text(const RunSettings& settings, const LedgerRow& row) {
+    const WallTime triggered = trigger_time(settings, row);
     if (const WallTime second = std::chrono::floor<std::chrono::seconds>(triggered);
         second != second_) {
       second_ = second;
       second_text_ = local_time_text(second);
     }
     std::string note;
-    if (verdict.outcome == Outcome::partial) {
-      note = fmt::format("  lacks {};", index_list(missing_modules(settings, verdict)));
+    if (row.outcome == Outcome::partial) {
+      note = fmt::format("  lacks {};", index_list(missing_modules(settings, row)));
     }
-    if (verdict.outcome != Outcome::complete) {
-      note += fmt::format("{}{}", note.empty() ? "  " : " ", reason_text(verdict));
+    if (row.outcome != Outcome::complete) {
+      note += fmt::format("{}{}", note.empty() ? "  " : " ", reason_text(row));
     }
-    for (const auto& [module, count] : verdict.lost_packets) {
+    for (const auto& [module, count] : row.lost_packets) {
       note += fmt::format("; module {} lost {} packet{}", module, count, count == 1 ? "" : "s");
     }
-    if (is_unverified(settings, verdict)) note += note.empty() ? "  unverified" : "; unverified";
-    if (!verdict.more_on.empty()) note += "; more of it is on " + storage_names(verdict.more_on);
-    if (!verdict.maybe_more_on.empty()) {
-      note += "; more may be on " + storage_names(verdict.maybe_more_on);
+    if (is_unverified(settings, row)) note += note.empty() ? "  unverified" : "; unverified";
+    if (!row.more_on.empty()) note += "; more of it is on " + storage_names(row.more_on);
+    if (!row.maybe_more_on.empty()) {
+      note += "; more may be on " + storage_names(row.maybe_more_on);
     }
-    if (const ModuleSet destroyed = destroyed_of(verdict); !destroyed.empty()) {
+    if (const ModuleSet destroyed = destroyed_of(row); !destroyed.empty()) {
       note += fmt::format("{}storage has lost module{} {}", note.empty() ? "  " : "; ",
                           destroyed.size() == 1 ? "" : "s", index_list(destroyed));
     }
     for (const SourceLedger& ledger : sources_) {
-      const std::string_view reason = ledger.row(verdict.train).reason;
+      const std::string_view reason = ledger.row(row.train).reason;
       if (reason.empty()) continue;
       note += fmt::format("{}lacks {}: {}", note.empty() ? "  " : "; ", ledger.source.name, reason);
     }
-    fmt::format_to(out(), kRow, raw(verdict.train),
+    fmt::format_to(out(), kRow, raw(row.train),
                    fmt::format("{}.{:03}", second_text_, (triggered - second_) / 1ms),
-                   outcome_name(verdict), verdict.saved() ? verdict.frames : 0,
-                   fmt::format("{:+.3f} s", to_seconds(verdict.decided_at - triggered)), note);
+                   outcome_name(row), row.saved() ? row.frames : 0,
+                   fmt::format("{:+.3f} s", to_seconds(row.decided_at - triggered)), note);
   }
 
   bool json_;
@@ -177,8 +177,8 @@ Exit ledger(const Invocation& invocation, RunId run, bool follow) {
   std::vector<SourceLedger> sources;
   if (known && known->settings.tracks != 0) sources = client.source_ledgers(run);
   RowPrinter printer(invocation.json, std::move(known), std::move(sources));
-  client.ledger(run, follow, [&](const RunSettings& settings, std::span<const Verdict> verdicts) {
-    printer.print(settings, verdicts);
+  client.ledger(run, follow, [&](const RunSettings& settings, std::span<const LedgerRow> rows) {
+    printer.print(settings, rows);
   });
   if (invocation.json || follow) return Exit::done;
   if (const std::string text = survival_of_run(invocation.config(), run); !text.empty())

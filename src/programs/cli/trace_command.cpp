@@ -57,16 +57,16 @@ Trace ask_nodes(const Config& config, TrainKey train) {
   return trace;
 }
 
-std::string outcome_text(const Verdict& verdict) {
-  const std::string_view outcome = outcome_name(verdict);
-  if (verdict.outcome == Outcome::complete) return std::string(outcome);
-  return fmt::format("{}: {}", outcome, reason_text(verdict));
+std::string outcome_text(const LedgerRow& row) {
+  const std::string_view outcome = outcome_name(row);
+  if (row.outcome == Outcome::complete) return std::string(outcome);
+  return fmt::format("{}: {}", outcome, reason_text(row));
 }
 
-void print_text(const Trace& trace, WallTime triggered, const std::optional<Verdict>& verdict) {
+void print_text(const Trace& trace, WallTime triggered, const std::optional<LedgerRow>& row) {
   std::vector<Event> lines = trace.events;
-  if (verdict)
-    lines.push_back({to_seconds(verdict->decided_at), outcome_text(*verdict), {"verdict"}});
+  if (row)
+    lines.push_back({to_seconds(row->decided_at), outcome_text(*row), {"verdict"}});
   std::ranges::stable_sort(lines, {}, &Event::at);
   std::string text = fmt::format("Triggered at {}.{:03}\n", local_time_text(triggered),
                                  triggered.time_since_epoch() % 1s / 1ms);
@@ -76,7 +76,7 @@ void print_text(const Trace& trace, WallTime triggered, const std::optional<Verd
                         event.nodes.front() + (others == 0 ? "" : fmt::format(" +{}", others)),
                         event.text);
   }
-  if (!verdict) text += "It has no verdict yet.\n";
+  if (!row) text += "It has no verdict yet.\n";
   if (trace.events.empty()) {
     text += "No node remembers it. Nodes forget old trains, and all trains when they restart.\n";
   }
@@ -86,7 +86,7 @@ void print_text(const Trace& trace, WallTime triggered, const std::optional<Verd
 }
 
 void print_json(const Trace& trace, TrainKey train, WallTime triggered,
-                const std::optional<Verdict>& verdict) {
+                const std::optional<LedgerRow>& row) {
   nlohmann::ordered_json object{{"run", raw(train.run)},
                                 {"train_id", raw(train.train)},
                                 {"triggered_at", to_seconds(triggered)},
@@ -95,10 +95,10 @@ void print_json(const Trace& trace, TrainKey train, WallTime triggered,
                                 {"decided_at", nullptr},
                                 {"events", nlohmann::ordered_json::array()},
                                 {"silent_nodes", trace.silent}};
-  if (verdict) {
-    object["outcome"] = outcome_name(*verdict);
-    if (verdict->outcome != Outcome::complete) object["reason"] = reason_text(*verdict);
-    object["decided_at"] = to_seconds(verdict->decided_at);
+  if (row) {
+    object["outcome"] = outcome_name(*row);
+    if (row->outcome != Outcome::complete) object["reason"] = reason_text(*row);
+    object["decided_at"] = to_seconds(row->decided_at);
   }
   for (const Event& event : trace.events) {
     object["events"].push_back({{"at", event.at}, {"nodes", event.nodes}, {"text", event.text}});
@@ -115,15 +115,15 @@ Exit trace(const Invocation& invocation, TrainKey train) {
                                 raw(train.train), raw(run.first),
                                 run.last ? fmt::format("to {}", raw(*run.last)) : "on"));
   }
-  std::optional<Verdict> verdict;
-  for (const Verdict& found : client.ledger_before(train.run, train.train + 1, 1)) {
-    if (found.train == train.train) verdict = found;
+  std::optional<LedgerRow> row;
+  for (const LedgerRow& found : client.ledger_before(train.run, train.train + 1, 1)) {
+    if (found.train == train.train) row = found;
   }
   const Trace trace = ask_nodes(invocation.config(), train);
   const WallTime triggered =
-      verdict ? trigger_time(run.settings, *verdict) : run.settings.beat.trigger_of(train.train);
-  invocation.json ? print_json(trace, train, triggered, verdict)
-                  : print_text(trace, triggered, verdict);
+      row ? trigger_time(run.settings, *row) : run.settings.beat.trigger_of(train.train);
+  invocation.json ? print_json(trace, train, triggered, row)
+                  : print_text(trace, triggered, row);
   return Exit::done;
 }
 

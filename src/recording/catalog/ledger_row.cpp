@@ -4,6 +4,8 @@
 #include <iterator>
 #include <utility>
 
+#include "catalog/run_settings.h"
+
 namespace trainline {
 namespace {
 
@@ -47,8 +49,7 @@ void narrow_to_its_train(const Verdict& verdict, LedgerRow& row) {
     row.outcome = Outcome::partial;
   } else {
     row.outcome = Outcome::complete;
-    row.reason = Reason::none;
-    row.detail.clear();
+    if (std::exchange(row.reason, Reason::none) != Reason::none) row.detail.clear();
   }
 }
 
@@ -113,6 +114,17 @@ std::string_view outcome_name(const LedgerRow& row) {
 std::string explain(const LedgerRow& row) {
   const std::string reason(explain(row.reason));
   return reason + (reason.empty() || row.detail.empty() ? "" : "; ") + row.detail;
+}
+
+WallTime trigger_time(const RunSettings& run, const LedgerRow& row) {
+  return row.time_quality == TimeQuality::scheduled ? run.beat.trigger_of(row.train)
+                                                    : row.triggered_at;
+}
+
+std::uint64_t stored_bytes(const LedgerRow& row) {
+  std::uint64_t bytes = 0;
+  for (const Digest& piece : row.pieces) bytes += piece.size;
+  return bytes * (row.offset + 1) / row.block_count - bytes * row.offset / row.block_count;
 }
 
 }  // namespace trainline

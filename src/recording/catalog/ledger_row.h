@@ -10,6 +10,8 @@
 
 namespace trainline {
 
+struct RunSettings;
+
 // What the ledger says of one train, whether it travelled singly or in a block. Clients and file
 // layouts take only these. The first fields are as in the Verdict of a single train.
 struct LedgerRow {
@@ -45,6 +47,8 @@ struct LedgerRow {
   bool operator==(const LedgerRow&) const = default;
 };
 
+using LedgerRows = std::vector<LedgerRow>;
+
 // Of the train at this offset of the verdict's block. `step` is Run::step().
 LedgerRow row_of(const Verdict& verdict, std::uint32_t offset, std::uint64_t step);
 // Of each train for which the verdict counts, in order.
@@ -55,5 +59,8 @@ std::vector<LedgerRow> rows_of(const std::vector<Verdict>& verdicts, std::uint64
 // As those of a Verdict.
 std::string_view outcome_name(const LedgerRow& row);
 std::string explain(const LedgerRow& row);
+WallTime trigger_time(const RunSettings& run, const LedgerRow& row);
+// A train of a block has an even share of the block's.
+std::uint64_t stored_bytes(const LedgerRow& row);
 
 }  // namespace trainline

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "catalog/ledger_row.h"
 #include "catalog/run_settings.h"
-#include "catalog/verdict.h"
 
 namespace trainline {
 
@@ -11,8 +11,8 @@ inline bool has_unverified_trains(const RunSettings& run) {
   return run.identified_by == IdentifiedBy::frame_number && run.checked_by == CheckedBy::arrival;
 }
 
-inline bool is_unverified(const RunSettings& run, const Verdict& verdict) {
-  return verdict.saved() && has_unverified_trains(run);
+inline bool is_unverified(const RunSettings& run, const LedgerRow& row) {
+  return row.saved() && has_unverified_trains(run);
 }
 
 }  // namespace trainline

@@ -10,13 +10,26 @@ namespace trainline {
 namespace {
 
 void list_train(const Verdict& verdict, FileKey file, FileContents& contents) {
-  if (!verdict.saved()) return;
-  contents.trains.push_back(verdict.train);
-  if (verdict.time_quality != TimeQuality::scheduled) {
-    contents.times[verdict.train] = verdict.triggered_at;
+  const std::uint64_t step = contents.settings.beat.step;
+  for (const TrainId train : saved_trains(verdict, step)) {
+    // Blocks may interleave.
+    const bool is_next = contents.trains.empty() || contents.trains.back() < train;
+    contents.trains.insert(
+        is_next ? contents.trains.end() : std::ranges::upper_bound(contents.trains, train), train);
+    const BlockTrain own = train_in(verdict, (train - verdict.train) / step);
+    if (own.time_quality == TimeQuality::scheduled) continue;
+    contents.times.emplace_hint(contents.times.end(), train, own.triggered_at);
   }
-  if (verdict.out_of_step.contains(file.part.index)) {
-    contents.unlisted.push_back(verdict.key(file.range, file.part));
+  if (verdict.block.count == 0) {
+    if (!verdict.saved() || !verdict.out_of_step.contains(file.part.index)) return;
+    const PieceKey key = verdict.key(file.range, file.part);
+    contents.unlisted.insert(std::ranges::upper_bound(contents.unlisted, key), key);
+    return;
+  }
+  for (const PieceStretch& stretch : stretches_of(verdict, file.part.index, step)) {
+    contents.stretches.insert(
+        std::ranges::upper_bound(contents.stretches, stretch.first(), {}, &PieceStretch::first),
+        stretch);
   }
 }
 

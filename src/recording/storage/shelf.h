@@ -15,6 +15,7 @@
 #include "catalog/keys.h"
 #include "catalog/run.h"
 #include "storage/labels.h"
+#include "catalog/saved_trains.h"
 
 namespace trainline {
 
@@ -27,6 +28,8 @@ struct FileContents {
       unlisted;              // Rising: pieces that stay in the file, but that HDF5 leaves out.
   std::uint8_t segment = 0;  // Which of the module's files of the range this is.
   std::map<TrainId, WallTime> times;  // Of the trains whose time is not the beat's.
+  // In train order: the frames that it has in pieces of blocks. No index names their other frames.
+  std::vector<PieceStretch> stretches;
 };
 
 struct ShelfListing {

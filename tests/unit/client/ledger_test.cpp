@@ -11,8 +11,8 @@ using testing::ElementsAre;
 std::vector<unsigned> rows_of(FakeHall& hall, bool follow) {
   std::vector<unsigned> rows;
   Session session(hall, hall.config, {});
-  const LedgerSink sink = [&](const RunSettings&, std::span<const Verdict> verdicts) {
-    for (const Verdict& verdict : verdicts) rows.push_back(verdict.train - FakeHall::kFirst);
+  const LedgerSink sink = [&](const RunSettings&, std::span<const LedgerRow> fresh) {
+    for (const LedgerRow& row : fresh) rows.push_back(row.train - FakeHall::kFirst);
   };
   EXPECT_TRUE(hall.perform(
       session, {Session::make_step<LedgerFeed>(session, FakeHall::kRun, follow, sink)}));

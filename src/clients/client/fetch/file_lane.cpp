@@ -1,6 +1,6 @@
 #include "client/fetch/file_lane.h"
 
-#include <algorithm>
+#include <span>
 #include <utility>
 
 namespace trainline {
@@ -14,9 +14,9 @@ FileLane::FileLane(Host& host, std::filesystem::path folder, FileKey key, FileCo
   for (PieceKey& piece : target_->contents.unlisted) piece.range = key.range;
 }
 
-void FileLane::add(Piece piece, ClippedFrames clipped) {
-  queued_bytes_ += piece.bytes.size();
-  queue_.emplace_back(std::move(piece), std::move(clipped));
+void FileLane::add(Cargo cargo) {
+  queued_bytes_ += cargo.piece.bytes.size();
+  queue_.push_back(std::move(cargo));
 }
 
 void FileLane::advance() {
@@ -35,19 +35,20 @@ void FileLane::advance() {
           target->file = std::make_unique<ExportFile>(target->folder, target->key, target->contents,
                                                       target->owner);
         }
-        for (auto [piece, clipped] : pieces) {
+        for (const Cargo& cargo : pieces) {
+          Piece piece = cargo.piece;
+          std::span<const ClippedFrames> clipped = *cargo.clipped;
           piece.info.key.range = target->key.range;
           if (target->to_photons) {
             piece.bytes = target->to_photons->count_photons(piece.bytes);
             piece.info.digest = digest_of(piece.bytes);
             // A count may be too large for its 16 bits in a frame that did not clip as it was
             // stored.
-            clipped = {.modules = ModuleSet::first(ModuleSet::kCapacity)};
+            clipped = {};
           }
           target->file->add(piece);
-          if (target->marks && !target->contents.settings.source &&
-              !std::ranges::binary_search(target->contents.unlisted, piece.info.key)) {
-            target->marks->add(piece, clipped);
+          if (target->marks && !target->contents.settings.source) {
+            target->marks->add(piece, cargo.stretches, clipped);
           }
         }
         if (last)

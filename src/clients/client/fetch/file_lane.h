@@ -24,8 +24,13 @@ class FileLane {
            RunLabel owner, std::shared_ptr<const Calibrator> to_photons,
            std::optional<FrameMarks> marks);
 
-  // `clipped` is as for FrameMarks.
-  void add(Piece piece, ClippedFrames clipped);
+  // As FrameMarks::add takes it.
+  struct Cargo {
+    Piece piece;
+    std::vector<PieceStretch> stretches;
+    std::shared_ptr<const std::vector<ClippedFrames>> clipped;
+  };
+  void add(Cargo cargo);
   // No more pieces will come.
   void close() { closed_ = true; }
   // Throws what a write threw.
@@ -50,7 +55,7 @@ class FileLane {
 
   Host& host_;
   std::shared_ptr<Target> target_;
-  std::vector<std::pair<Piece, ClippedFrames>> queue_;  // As `add` was given them.
+  std::vector<Cargo> queue_;
   std::uint64_t queued_bytes_ = 0;
   std::uint64_t writing_bytes_ = 0;
   Pending<std::exception_ptr> write_;

@@ -14,6 +14,7 @@
 #include "files/names.h"
 #include "protocol/transfer/bundle.h"
 #include "storage/share.h"
+#include "catalog/saved_trains.h"
 
 namespace trainline {
 namespace {
@@ -25,7 +26,7 @@ constexpr std::size_t kMostTrainsInFlight = 32;
 struct Flaw {
   ModuleSet modules;
   std::string cause;
-  std::optional<TrainId> only_train;  // If the file's other trains may be sound.
+  std::optional<std::size_t> only_piece;  // Its place in the batch, if the others may be sound.
 };
 
 // A train's pieces from fetched folders. If it throws, `suspects` are the modules that it is about.
@@ -89,12 +90,13 @@ class FramesFetch final : public BatchFetch {
   bool try_next_archive();
   [[nodiscard]] bool is_hopeless(const Verdict& verdict) const;
   void give_up_on(const Verdict& verdict);
-  void leave_out(TrainId train, ModuleSet modules, const std::string& cause);
+  void leave_out(const Verdict& verdict, ModuleSet modules, const std::string& cause);
   [[nodiscard]] std::string why_lost(const Verdict& verdict) const;
   void report_gaps();
   void give_up_on_archive();
   [[nodiscard]] ModuleSet wanted_of(const Verdict& verdict) const;
   [[nodiscard]] ModuleSet without_copy(const Verdict& verdict) const;
+  [[nodiscard]] std::uint64_t step() const { return session_.run(range_.run).step(); }
   [[nodiscard]] FileKey file_for(unsigned module) const {
     return {{range_.run, batch().sequence}, module_part(module)};
   }
@@ -103,13 +105,13 @@ class FramesFetch final : public BatchFetch {
   FetchReport& report_;
   RangeKey range_;
   std::optional<LedgerPages> ledger_;  // Until it has been read.
-  LedgerBlock saved_;
+  LedgerBlock saved_;  // Each counts only for trains of the batch.
   std::map<unsigned, FileLane> lanes_;  // By module.
   Written written_;
 
   Pending<std::shared_ptr<Survey>> survey_;
   Instant survey_at_{};
-  std::size_t collected_ = 0;        // Trains of `saved_`.
+  std::size_t collected_ = 0;        // Of `saved_`.
   std::deque<Gathering> gathering_;  // The trains after those.
   std::uint64_t gathering_bytes_ = 0;
   std::optional<Folders> archive_;  // Where the trains are read, once the hall has freed them.
@@ -118,7 +120,7 @@ class FramesFetch final : public BatchFetch {
   std::optional<std::string> last_resort_;
   std::size_t archives_tried_ = 0;
   std::shared_ptr<Flaw> flaw_ = std::make_shared<Flaw>();  // The latest.
-  std::map<TrainId, ModuleSet> given_up_;
+  std::map<std::pair<TrainId, AttemptId>, ModuleSet> given_up_;
   std::map<unsigned, Gap> gaps_;  // By module.
   ModuleSet with_frames_;
   bool has_waited_in_vain_ = false;
@@ -160,12 +162,11 @@ std::optional<FramesFetch::Written> FramesFetch::write() {
 }
 
 void FramesFetch::open_files(LedgerBlock verdicts) {
-  saved_ = std::move(verdicts);
-  std::erase_if(saved_, [this](const Verdict& verdict) {
-    return !verdict.saved() || verdict.train < batch().first || verdict.train > batch().last;
-  });
+  for (Verdict& verdict : verdicts) {
+    if (narrow(verdict, batch().first, batch().last, step())) saved_.push_back(std::move(verdict));
+  }
   const FetchContext& fetch = context();
-  if (fetch.manifest.selection.modules.empty()) report_.trains = std::exchange(saved_, {}).size();
+  if (fetch.manifest.selection.modules.empty()) report_.trains = count_saved_trains(std::exchange(saved_, {}));
   if (saved_.empty()) return;
   for (const unsigned module : fetch.manifest.selection.modules.members()) {
     FileContents contents = contents_of(session_.catalog(), range_.run, saved_, module);
@@ -207,7 +208,7 @@ void FramesFetch::ask(std::int64_t& room) {
   const std::size_t most = failures_ != 0 ? 1 : are_tiny ? kMostBundledPieces : kMostTrainsInFlight;
   while (room > 0 && gathering_.size() < most && collected_ + gathering_.size() < saved_.size()) {
     const Verdict& verdict = saved_[collected_ + gathering_.size()];
-    const std::vector<FileSum>* copies = are_tiny ? nullptr : short_files_with(verdict.train);
+    const std::vector<FileSum>* copies = are_tiny ? nullptr : short_files_with(saved_trains(verdict, step()).front());
     if (copies == nullptr && !archive_ && !last_resort_ && is_hopeless(verdict))
       give_up_on(verdict);
     std::vector<Part> wanted;
@@ -239,7 +240,7 @@ void FramesFetch::ask_folders(Folders folders, std::vector<FileSum> files, const
        modules = wanted_of(verdict)] {
         *pieces = read_copies(folders, files, verdict, modules, *suspects);
       },
-      [pieces, suspects, flaw = flaw_, id = verdict.train,
+      [pieces, suspects, flaw = flaw_, id = &verdict - saved_.data(),
        done = train.pieces.expect()](const std::exception_ptr& failure) {
         try {
           if (failure) std::rethrow_exception(failure);
@@ -291,12 +292,14 @@ void FramesFetch::collect() {
 void FramesFetch::accept(const Verdict& verdict, const RangeReader::Pieces& pieces) {
   if (std::exchange(failures_, 0) != 0 && !last_resort_) session_.recovered();
   archives_tried_ = 0;
-  ++report_.trains;
-  if (!archive_ && !without_copy(verdict).empty()) ++report_.rebuilt_trains;
-  const ClippedFrames clipped = clipped_frames_of(verdict, !context().constants.empty());
+  const std::size_t trains = saved_trains(verdict, step()).size();
+  report_.trains += trains;
+  if (!archive_ && !without_copy(verdict).empty()) report_.rebuilt_trains += trains;
+  const auto clipped = std::make_shared<const std::vector<ClippedFrames>>(
+      clipped_frames_of(verdict, !context().constants.empty()));
   for (const auto& [part, piece] : pieces) {
     report_.bytes += piece.bytes.size();
-    lanes_.at(part.index).add(piece, clipped);
+    lanes_.at(part.index).add({piece, stretches_of(verdict, part.index, step()), clipped});
     with_frames_.insert(part.index);
   }
 }
@@ -344,7 +347,7 @@ bool FramesFetch::try_next_archive() {
 // Only the first train that cannot be had is waited for, and none that the catalog calls destroyed.
 bool FramesFetch::is_hopeless(const Verdict& verdict) const {
   const Run& run = session_.run(range_.run);
-  const ModuleSet destroyed = destroyed_modules(run, verdict.train);
+  const ModuleSet destroyed = destroyed_modules(run, saved_trains(verdict, step()).front());
   const auto is_archive = [](const Export& it) { return it.archive != ArchiveId{}; };
   if ((!has_waited_in_vain_ && destroyed.empty()) || std::ranges::any_of(run.exports, is_archive)) {
     return false;
@@ -357,20 +360,23 @@ bool FramesFetch::is_hopeless(const Verdict& verdict) const {
 void FramesFetch::give_up_on(const Verdict& verdict) {
   ModuleSet lost = without_copy(verdict);
   if (lost.empty()) lost = wanted_of(verdict);
-  leave_out(verdict.train, lost, why_lost(verdict));
+  leave_out(verdict, lost, why_lost(verdict));
 }
 
-void FramesFetch::leave_out(TrainId train, ModuleSet modules, const std::string& cause) {
+void FramesFetch::leave_out(const Verdict& verdict, ModuleSet modules, const std::string& cause) {
   written_.whole = false;
-  given_up_[train] = given_up_[train] | modules;
+  ModuleSet& given_up = given_up_[{verdict.train, verdict.attempt}];
+  given_up = given_up | modules;
   for (const unsigned module : modules.members()) {
+    for (const PieceStretch& stretch : stretches_of(verdict, module, step())) {
     Gap& gap = gaps_[module];
-    if (gap.trains == 0 || train < gap.first) {
-      gap.first = train;
+    if (gap.trains == 0 || stretch.first() < gap.first) {
+      gap.first = stretch.first();
       gap.cause = cause;
     }
-    ++gap.trains;
-    gap.last = std::max(gap.last, train);
+    gap.trains += stretch.trains.count;
+    gap.last = std::max(gap.last, stretch.last());
+    }
   }
 }
 
@@ -414,8 +420,8 @@ void FramesFetch::give_up_on_archive() {
   // A file with a gap does not take the place of a listed one, and an export has no use for it.
   const auto listed = context().manifest.batches.find(batch().id());
   const bool is_listed = listed != context().manifest.batches.end() && listed->second.files;
-  if (const auto train = flaw_->only_train; train && context().writer && !is_listed) {
-    return leave_out(*train, flaw_->modules, "has been freed, and is " + where);
+  if (const auto place = flaw_->only_piece; place && context().writer && !is_listed) {
+    return leave_out(saved_[*place], flaw_->modules, "has been freed, and is " + where);
   }
   for (const unsigned module : flaw_->modules.members()) lanes_.erase(module);
   if (lanes_.empty()) collected_ = saved_.size();
@@ -427,7 +433,7 @@ void FramesFetch::give_up_on_archive() {
 ModuleSet FramesFetch::wanted_of(const Verdict& verdict) const {
   ModuleSet open;
   for (const auto& [module, lane] : lanes_) open.insert(module);
-  const auto given_up = given_up_.find(verdict.train);
+  const auto given_up = given_up_.find({verdict.train, verdict.attempt});
   if (given_up != given_up_.end()) open = open - given_up->second;
   return verdict.present() & open;
 }

@@ -66,7 +66,7 @@ class TablesFetch final : public BatchFetch {
         if (!page) return false;
         range_ = page->range.index;
         if (!page->verdicts) return is_unreadable_ = true;
-        std::ranges::move(*page->verdicts, std::back_inserter(verdicts_));
+        std::ranges::move(rows_of(*page->verdicts, run().step()), std::back_inserter(rows_));
         if (run().unread == run().first) continue;
         pending_readings_.emplace(session_, [this](auto done) {
           session_.reader().readings(run(), range_, std::move(done));
@@ -101,19 +101,19 @@ class TablesFetch final : public BatchFetch {
     part.settings = context().settings();
     part.first = batch().first;
     part.last = batch().last;
-    std::erase_if(verdicts_, [&](const Verdict& verdict) { return !part.contains(verdict.train); });
+    std::erase_if(rows_, [&](const LedgerRow& row) { return !part.contains(row.train); });
     TableForm form = has_neighbours() ? context().table_form.value_or(TableForm{}) : TableForm{};
     written_.start(
         session_.host(), [folder = folder(), part = std::move(part), sequence = batch().sequence,
-                          verdicts = std::move(verdicts_), readings = std::move(readings_),
+                          rows = std::move(rows_), readings = std::move(readings_),
                           arrays = arrays_, form = std::move(form)] {
           Tables tables{.form = form};
           if (!readings.empty()) {
             tables.files.push_back(
-                export_readings(folder, part, readings, *arrays, sequence, tables.form, verdicts));
+                export_readings(folder, part, readings, *arrays, sequence, tables.form, rows));
           }
           arrays->clear();
-          tables.files.push_back(export_ledger(folder, part, verdicts, sequence, tables.form));
+          tables.files.push_back(export_ledger(folder, part, rows, sequence, tables.form));
           return tables;
         });
   }
@@ -123,7 +123,7 @@ class TablesFetch final : public BatchFetch {
   std::uint32_t range_ = 0;  // Of the last page.
   std::optional<StubbornRead<std::vector<Readings>>> pending_readings_;
   bool is_unreadable_ = false;
-  LedgerBlock verdicts_;
+  LedgerRows rows_;
   std::vector<Readings> readings_;
   std::shared_ptr<ArraySpill> arrays_ = std::make_shared<ArraySpill>();
   DiskWork<bool> flushed_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
 
 #include "client/runs/run_facts.h"
 
@@ -17,7 +18,11 @@ bool LedgerFeed::operator()() {
   if (!begun_) begin();
   for (; !queue_.empty(); queue_.pop_front()) {
     if (auto* decided = std::get_if<LedgerBlock>(&queue_.front())) {
-      deliver(std::move(*decided));
+      LedgerRows rows;
+      for (const Verdict& verdict : *decided) {
+        std::ranges::move(rows_of(verdict, session_.run(run_).step()), std::back_inserter(rows));
+      }
+      deliver(std::move(rows));
     } else if (!deliver(std::get<Backlog>(queue_.front()))) {
       return false;
     }
@@ -69,21 +74,21 @@ bool LedgerFeed::deliver(const Backlog& backlog) {
       throw ClientError(ClientError::Kind::failed,
                         describe_unreadable_ledger(then, page->range.index));
     }
-    LedgerBlock& verdicts = *page->verdicts;
+    LedgerRows rows = rows_of(*page->verdicts, then.step());
     // Later decisions are further back in the queue, in their own order.
-    std::erase_if(verdicts, [&](const Verdict& one) { return !then.has_verdict(one.train); });
-    if (backlog.in_order_of_decision) std::ranges::stable_sort(verdicts, {}, &Verdict::decided_at);
-    deliver(std::move(verdicts));
+    std::erase_if(rows, [&](const LedgerRow& one) { return !then.has_verdict(one.train); });
+    if (backlog.in_order_of_decision) std::ranges::stable_sort(rows, {}, &LedgerRow::decided_at);
+    deliver(std::move(rows));
   }
   if (!pages_->finished()) return false;
   pages_.reset();
   return true;
 }
 
-void LedgerFeed::deliver(LedgerBlock verdicts) {
-  LedgerBlock fresh;
-  for (Verdict& verdict : verdicts) {
-    if (is_new(verdict.train)) fresh.push_back(std::move(verdict));
+void LedgerFeed::deliver(LedgerRows rows) {
+  LedgerRows fresh;
+  for (LedgerRow& row : rows) {
+    if (session_.run(run_).contains(row.train) && is_new(row.train)) fresh.push_back(std::move(row));
   }
   if (!fresh.empty()) sink_(session_.run(run_).settings, fresh);
 }

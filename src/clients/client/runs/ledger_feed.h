@@ -12,9 +12,9 @@
 
 namespace trainline {
 
-using LedgerSink = std::function<void(const RunSettings&, std::span<const Verdict>)>;
+using LedgerSink = std::function<void(const RunSettings&, std::span<const LedgerRow>)>;
 
-// The step that gives each verdict of a run to a sink, once: those so far in train order, and with
+// The step that gives each row of a run's ledger to a sink, once: those so far in train order, and with
 // `follow` the rest in the order of decision. It needs a synced session.
 class LedgerFeed {
  public:
@@ -33,7 +33,7 @@ class LedgerFeed {
   void begin();
   void queue_backlog(bool in_order_of_decision);
   bool deliver(const Backlog& backlog);
-  void deliver(LedgerBlock verdicts);
+  void deliver(LedgerRows rows);
   bool is_new(TrainId train);
 
   Session& session_;

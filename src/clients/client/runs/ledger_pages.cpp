@@ -31,9 +31,9 @@ std::string describe_unreadable_ledger(const Run& run, std::uint32_t range) {
 }
 
 Session::Step ledger_before_step(Session& session, RunId id, TrainId end, std::uint64_t most,
-                                 LedgerBlock& verdicts) {
+                                 LedgerRows& rows) {
   const auto pages = std::make_shared<std::optional<LedgerPages>>();
-  return [&session, &verdicts, id, end, most, pages, first = TrainId{}]() mutable {
+  return [&session, &rows, id, end, most, pages, first = TrainId{}]() mutable {
     const Run& run = session.run(id);
     if (!*pages) {
       end = std::min(end, run.newest_decided + 1);
@@ -46,8 +46,11 @@ Session::Step ledger_before_step(Session& session, RunId id, TrainId end, std::u
         throw ClientError(ClientError::Kind::failed,
                           describe_unreadable_ledger(run, page->range.index));
       }
-      for (Verdict& verdict : *page->verdicts) {
-        if (verdict.train >= first && verdict.train < end) verdicts.push_back(std::move(verdict));
+      std::erase_if(*page->verdicts, [&](const Verdict& it) {
+        return it.train >= end || it.train + it.block.count * run.step() < first;
+      });
+      for (LedgerRow& row : rows_of(*page->verdicts, run.step())) {
+        if (row.train >= first && row.train < end) rows.push_back(std::move(row));
       }
     }
     return (*pages)->finished();

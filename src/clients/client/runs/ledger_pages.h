@@ -6,6 +6,7 @@
 #include <string>
 
 #include "client/stubborn_read.h"
+#include "catalog/ledger_row.h"
 
 namespace trainline {
 
@@ -34,9 +35,9 @@ class LedgerPages {
 
 std::string describe_unreadable_ledger(const Run& run, std::uint32_t range);
 
-// Adds to `verdicts` those of the last `most` train IDs before `end`, or up to the newest verdict
+// Adds to `rows` those of the last `most` train IDs before `end`, or up to the newest verdict
 // if that is older. It needs a synced session.
 Session::Step ledger_before_step(Session& session, RunId run, TrainId end, std::uint64_t most,
-                                 LedgerBlock& verdicts);
+                                 LedgerRows& rows);
 
 }  // namespace trainline

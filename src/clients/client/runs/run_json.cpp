@@ -21,8 +21,8 @@ std::string_view reason_text(Reason reason) {
   return reason == Reason::none ? "no reason was recorded" : explain(reason);
 }
 
-std::string reason_text(const Verdict& verdict) {
-  return verdict.detail.empty() ? std::string(reason_text(verdict.reason)) : explain(verdict);
+std::string reason_text(const LedgerRow& row) {
+  return row.detail.empty() ? std::string(reason_text(row.reason)) : explain(row);
 }
 
 Json run_json(const Run& run, std::span<const Run> tracks) {

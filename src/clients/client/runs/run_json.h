@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "catalog/run.h"
+#include "catalog/ledger_row.h"
 
 namespace trainline {
 
@@ -16,7 +17,7 @@ double unix_seconds(WallTime time);
 
 // Never empty.
 std::string_view reason_text(Reason reason);
-std::string reason_text(const Verdict& verdict);
+std::string reason_text(const LedgerRow& row);
 
 nlohmann::ordered_json run_json(const Run& run, std::span<const Run> tracks = {});
 

@@ -56,11 +56,11 @@ Beat exact_beat(const Config& config, const Run& run) {
   if (!run.settings.has_own_ids() || run.deleted) return beat;
   beat.anchors.clear();
   Client(config).ledger(run.id, false,
-                        [&](const RunSettings& settings, std::span<const Verdict> verdicts) {
-                          for (const Verdict& verdict : verdicts) {
-                            const WallTime time = trigger_time(settings, verdict);
+                        [&](const RunSettings& settings, std::span<const LedgerRow> rows) {
+                          for (const LedgerRow& row : rows) {
+                            const WallTime time = trigger_time(settings, row);
                             if (beat.anchors.empty() || time > beat.anchors.back().time) {
-                              beat.anchors.push_back({verdict.train, time});
+                              beat.anchors.push_back({row.train, time});
                             }
                           }
                         });

@@ -41,8 +41,8 @@ Session::Step verify_track_step(Session& session, RunId track, bool read_all,
 Session::Step source_ledger_step(Session& session, RunId track,
                                  std::vector<SourceLedger>& ledgers) {
   ledgers.push_back({session.run(track).settings.source.value()});
-  const auto add = [&ledgers](const RunSettings& /*track*/, std::span<const Verdict> verdicts) {
-    for (const Verdict& verdict : verdicts) ledgers.back().decided[verdict.train] = verdict.reason;
+  const auto add = [&ledgers](const RunSettings& /*track*/, std::span<const LedgerRow> rows) {
+    for (const LedgerRow& row : rows) ledgers.back().decided[row.train] = row.reason;
   };
   return Session::make_step<LedgerFeed>(session, track, /*follow=*/false, add);
 }

@@ -2,11 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
+#include <set>
 
 #include "catalog/homes.h"
 #include "client/runs/run_facts.h"
 #include "files/names.h"
+#include "catalog/saved_trains.h"
 
 namespace trainline {
 namespace {
@@ -17,9 +20,10 @@ struct Affected {
   TrainId first{};
   TrainId last{};
 
-  void add(TrainId train) {
-    if (count++ == 0) first = train;
-    last = train;
+  void add(const std::vector<TrainId>& trains) {
+    first = count == 0 ? trains.front() : std::min(first, trains.front());
+    last = std::max(last, trains.back());
+    count += trains.size();
   }
   [[nodiscard]] std::string text() const {
     if (count == 1) return fmt::format("train {}", raw(first));
@@ -49,14 +53,13 @@ class MissingFiles {
  public:
   MissingFiles(const Run& run, const Survey& survey) : run_(run), survey_(survey) {}
 
-  void add(const Verdict& verdict, const Copies& copies) {
+  void add(const Verdict& verdict, const std::vector<TrainId>& trains, const Copies& copies) {
     const Layout layout = layout_in(run_, *run_.placement(survey_.range.index), verdict);
+    std::set<Place> lacking;
     for (const auto& [part, node] : layout.parts(verdict.present())) {
-      if (copies.contains(part)) continue;
-      const FileKey file = file_of(verdict.key(survey_.range, part));
-      Affected& trains = files_[{node, file}];
-      if (trains.last != verdict.train) trains.add(verdict.train);
+      if (!copies.contains(part)) lacking.emplace(node, file_of(verdict.key(survey_.range, part)));
     }
+    for (const Place& place : lacking) files_[place].add(trains);
   }
 
   void describe(std::vector<std::string>& shortfalls) const {
@@ -68,9 +71,11 @@ class MissingFiles {
   }
 
  private:
+  using Place = std::pair<unsigned, FileKey>;
+
   const Run& run_;
   const Survey& survey_;
-  std::map<std::pair<unsigned, FileKey>, Affected> files_;
+  std::map<Place, Affected> files_;
 };
 
 // Of a ledger or constants, which are kept as whole copies.
@@ -119,23 +124,24 @@ AuditFindings audit_range(const Run& run, const LedgerBlock& verdicts, const Sur
   Affected unprotected;
   MissingFiles missing(run, survey);
   for (const Verdict& verdict : verdicts) {
-    if (!verdict.saved()) continue;
-    ++findings.trains;
+    const std::vector<TrainId> trains = saved_trains(verdict, run.step());
+    if (trains.empty()) continue;
+    findings.trains += trains.size();
     findings.bytes += stored_bytes(verdict);
     const Copies copies = survey.copies_of(verdict);
     const Margin margin = Margin::of_train(standard.protection, verdict.present(), copies);
     findings.margin.include(margin);
     if (!can_rebuild(verdict.present(), copies)) {
-      unreadable.add(verdict.train);
+      unreadable.add(trains);
       for (const unsigned module : verdict.present().members()) {
         if (!copies.contains(module_part(module))) unreadable_modules.insert(module);
       }
     } else if (!margin.meets(standard.due)) {
-      unprotected.add(verdict.train);
+      unprotected.add(trains);
     } else if (!standard.is_at_rest) {
       continue;
     }
-    if (run.is_placed(survey.range.index)) missing.add(verdict, copies);
+    if (run.is_placed(survey.range.index)) missing.add(verdict, trains, copies);
   }
 
   missing.describe(findings.shortfalls);

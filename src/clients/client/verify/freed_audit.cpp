@@ -9,6 +9,7 @@
 #include "client/fetch/folder_copy.h"
 #include "files/folders/range_files.h"
 #include "files/names.h"
+#include "catalog/saved_trains.h"
 
 namespace trainline {
 namespace {
@@ -110,9 +111,9 @@ FreedAudit::FreedAudit(Session& session, RangeKey range, const LedgerBlock& verd
     }
     const auto paths = folders | std::views::keys;
     const Folders all(paths.begin(), paths.end());
-    findings.unreadable_trains = std::ranges::count_if(files.saved(), [&](const Verdict& verdict) {
-      return !is_readable(all, files, verdict, lacking);
-    });
+    LedgerBlock unreadable = files.saved();
+    std::erase_if(unreadable, [&](const Verdict& it) { return is_readable(all, files, it, lacking); });
+    findings.unreadable_trains = count_saved_trains(unreadable);
     return findings;
   });
 }

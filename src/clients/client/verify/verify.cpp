@@ -13,6 +13,7 @@
 #include "client/verify/audit.h"
 #include "client/verify/freed_audit.h"
 #include "config/roster.h"
+#include "catalog/saved_trains.h"
 
 namespace trainline {
 namespace {
@@ -115,8 +116,9 @@ class Verification {
     if (findings == nullptr) return false;
     for (const Verdict& verdict : std::exchange(audit.verdicts, {})) {
       if (!verdict.saved()) continue;
-      ++report_.trains;
-      ++report_.freed_trains;
+      const std::size_t trains = saved_trains(verdict, session_.run(run_).step()).size();
+      report_.trains += trains;
+      report_.freed_trains += trains;
       report_.bytes += stored_bytes(verdict);
     }
     report_.unreadable_trains += findings->unreadable_trains;

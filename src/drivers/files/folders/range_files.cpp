@@ -6,15 +6,17 @@
 #include "files/folders/manifest.h"
 #include "files/names.h"
 #include "files/store/seal.h"
+#include "catalog/saved_trains.h"
 
 namespace trainline {
 
 RangeFiles::RangeFiles(const Run& run, std::uint32_t range, LedgerBlock ledger)
     : range_{run.id, range},
       processing_(run.settings.processing),
+      step_(run.step()),
       detector_(run.settings.detector_name),
       saved_(std::move(ledger)) {
-  std::erase_if(saved_, [](const Verdict& verdict) { return !verdict.saved(); });
+  std::erase_if(saved_, [](const Verdict& verdict) { return saved_trains(verdict, 1).empty(); });
   if (!saved_.empty()) modules_ = ModuleSet::first(run.settings.shape.modules);
 }
 
@@ -29,16 +31,18 @@ std::optional<std::string> RangeFiles::find_flaw(const std::filesystem::path& fo
   const FileKey key{range_, module_part(module)};
   using Entry = std::pair<PieceKey, Digest>;
   std::vector<Entry> wanted;
+  std::set<PieceKey> in_gaps;
   for (const Verdict& verdict : saved_) {
     if (!verdict.present().contains(module)) continue;
     wanted.emplace_back(verdict.key(range_, key.part), verdict.pieces[module]);
+    for (const Damage::Span& gap : gaps) {
+      if (!gap.modules.contains(module)) continue;
+      Verdict part = verdict;
+      if (narrow(part, gap.first, gap.last, step_)) in_gaps.insert(wanted.back().first);
+    }
   }
-  const auto may_lack = [&](const Entry& it) {
-    return std::ranges::any_of(gaps, [&](const Damage::Span& gap) {
-      return gap.modules.contains(module) && gap.first <= it.first.train &&
-             it.first.train <= gap.last;
-    });
-  };
+  std::ranges::sort(wanted);
+  const auto may_lack = [&](const Entry& it) { return in_gaps.contains(it.first); };
   if (!stamp_of(path)) {
     if (!wanted.empty() && std::ranges::all_of(wanted, may_lack)) return std::nullopt;
     return path.string() + " is missing";
@@ -69,10 +73,14 @@ void RangeFiles::require_nothing_more(const std::filesystem::path& folder, unsig
   if (!seal) return;
   std::set<TrainId> known;
   for (const Verdict& verdict : saved_) {
-    if (verdict.present().contains(module)) known.insert(verdict.train);
+    for (const PieceStretch& stretch : stretches_of(verdict, module, step_)) {
+      for (TrainId train = stretch.first(); train <= stretch.last(); train = train + step_) {
+        known.insert(train);
+      }
+    }
   }
-  for (const Seal::Entry& entry : seal->entries) {
-    if (!known.contains(entry.info.key.train)) throw FolderIsFuller(path);
+  for (const TrainId train : seal->trains_with_frames()) {
+    if (!known.contains(train)) throw FolderIsFuller(path);
   }
 }
 

@@ -34,6 +34,7 @@ class RangeFiles {
  private:
   RangeKey range_;
   Processing processing_;
+  std::uint64_t step_;
   std::string detector_;
   LedgerBlock saved_;
   ModuleSet modules_;

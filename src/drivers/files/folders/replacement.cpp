@@ -64,9 +64,7 @@ Fragments fragments_in(const fs::path& folder, const std::string& name) {
   const auto seal = read_seal(DiskFile(folder / name, DiskFile::Mode::read_only), *key);
   if (!seal) return {};
   Fragments fragments;
-  for (const Seal::Entry& entry : seal->entries) {
-    fragments.emplace(key->part.index, entry.info.key.train);
-  }
+  for (const TrainId train : seal->trains_with_frames()) fragments.emplace(key->part.index, train);
   return fragments;
 }
 

@@ -25,6 +25,7 @@ using hdf5::write_array;
 struct Columns {
   // For each train.
   std::vector<std::uint64_t> trains, first, count;
+  std::vector<std::uint64_t> piece_offsets;  // 0 if it lacks the module.
   // For each frame.
   std::vector<std::uint64_t> frame_trains, positions, pulses, chunk_offsets;
   std::vector<std::uint16_t> cells, rows;
@@ -32,9 +33,11 @@ struct Columns {
   std::vector<ExposureTime> exposures;
   std::vector<std::uint32_t> chunk_sizes;
 
-  void add_frames(const Record& record, const PieceIndex& index) {
-    for (const Chunk& chunk : index.chunks) {
-      frame_trains.push_back(raw(record.info.key.train));
+  void add_frames(TrainId train, const Record& record, std::uint32_t offset) {
+    piece_offsets.back() = record.piece_offset();
+    for (const Chunk& chunk :
+         std::ranges::equal_range(record.index.value().chunks, offset, {}, &Chunk::train)) {
+      frame_trains.push_back(raw(train));
       positions.push_back(chunk.position);
       pulses.push_back(chunk.pulse_id());
       rows.push_back(static_cast<std::uint16_t>(chunk.row()));
@@ -47,28 +50,40 @@ struct Columns {
   }
 };
 
-Columns tabulate(FileKey key, const Log& log, const FileContents& contents) {
+Columns tabulate(FileKey key, const Log& log, std::span<const PieceStretch> stretches, const FileContents& contents) {
   const auto refusal = [key](TrainId train, const char* why) {
     return std::runtime_error(fmt::format("cannot seal {}/{}: train {} {}",
                                           run_folder_name(key.range.run), open_name(key),
                                           raw(train), why));
   };
   Columns columns;
-  auto next = log.records.begin();
+  const auto in_step = [&](auto from) {
+    return std::find_if(from, stretches.end(), [](auto& it) { return !it.is_out_of_step; });
+  };
+  auto next = in_step(stretches.begin());
+  std::uint32_t taken = 0;  // Of its trains.
+  const Record* record = nullptr;
   for (const TrainId train : contents.trains) {
     if (!columns.trains.empty() && raw(train) <= columns.trains.back()) {
       throw refusal(train, "is out of order");
     }
     columns.trains.push_back(raw(train));
     columns.first.push_back(columns.cells.size());
-    if (next != log.records.end() && next->first.train == train) {
-      const Record& record = (next++)->second;
-      if (!record.index) throw refusal(train, "has a malformed piece");
-      columns.add_frames(record, *record.index);
+    columns.piece_offsets.emplace_back();
+    if (next != stretches.end() && next->train_at(next->trains.offset + taken) == train) {
+      if (taken == 0) record = &log.records.at(next->key(key));
+      if (!record->index) throw refusal(train, "has a malformed piece");
+      columns.add_frames(train, *record, next->trains.offset + taken);
+      if (++taken == next->trains.count) {
+        next = in_step(next + 1);
+        taken = 0;
+      }
     }
     columns.count.push_back(columns.cells.size() - columns.first.back());
   }
-  if (next != log.records.end()) throw refusal(next->first.train, "has a piece too many");
+  if (next != stretches.end()) {
+    throw refusal(next->train_at(next->trains.offset + taken), "has a piece too many");
+  }
   return columns;
 }
 
@@ -169,9 +184,9 @@ std::vector<hsize_t> extent_of_frames(const Shape& shape, std::vector<hsize_t> l
   return leading;
 }
 
-Hdf5Overlay describe_as_exdf(FileKey key, const Log& log, std::uint64_t log_end,
+Hdf5Overlay describe_as_exdf(FileKey key, const Log& log, std::span<const PieceStretch> stretches, std::uint64_t log_end,
                              const FileContents& contents, const FrameMarks* marks) {
-  const Columns columns = tabulate(key, log, contents);
+  const Columns columns = tabulate(key, log, stretches, contents);
   // Labels may be edited, and only a fetched file is then written again.
   const RunLabels labels = marks != nullptr ? contents.settings.labels : RunLabels{};
   if (contents.settings.source) return describe_track(key, columns, log_end, contents, labels);
@@ -186,7 +201,7 @@ Hdf5Overlay describe_as_exdf(FileKey key, const Log& log, std::uint64_t log_end,
   }
   std::optional<SelectionSource> selection;
   if (marks != nullptr && contents.settings.has_frame_notes()) {
-    selection.emplace(contents.settings, key.part.index, columns.trains, log, marks->annexes());
+    selection.emplace(contents.settings, key.part.index, columns.trains, columns.piece_offsets, marks->annexes());
     std::ranges::move(selection->sources(), std::back_inserter(sources));
   }
   const auto lock = hdf5::lock();

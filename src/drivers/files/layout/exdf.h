@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "files/layout/overlay_file.h"
 #include "files/store/records.h"
 #include "storage/shelf.h"
@@ -9,9 +11,11 @@ namespace trainline {
 class FrameMarks;
 
 // Presents a module's log in the European XFEL's layout (docs/files.md). Touches no disk. Throws
-// unless each record is a well-formed piece, and the only one of a train in `contents`.
-Hdf5Overlay describe_as_exdf(FileKey key, const Log& log, std::uint64_t log_end,
-                             const FileContents& contents, const FrameMarks* marks = nullptr);
+// unless each stretch that is in step is of a well-formed piece, and the only one of its trains,
+// which are in `contents`.
+Hdf5Overlay describe_as_exdf(FileKey key, const Log& log, std::span<const PieceStretch> stretches,
+                             std::uint64_t log_end, const FileContents& contents,
+                             const FrameMarks* marks = nullptr);
 
 // The group of a module's frames, with a slash at its end.
 std::string image_path(std::string_view detector, unsigned module);

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <ranges>
 #include <stdexcept>
+#include <iterator>
 
 #include "files/layout/exdf.h"
 #include "processing/calibration/ceiling.h"
@@ -52,13 +53,18 @@ std::vector<std::uint32_t> indices_where(std::span<const T> values, Test test) {
 
 }  // namespace
 
-ClippedFrames clipped_frames_of(const Verdict& verdict, bool has_constants) {
-  const std::optional<TrainResult>& result = verdict.result;
-  // Builders do not count the pixels that their constants mask, but these files may lack that mask.
-  const bool is_counted = result && (has_constants || result->dark_run == RunId{});
-  if (is_counted && result->clipped == 0) return {};
-  if (is_counted && !result->clipped_frames.modules.empty()) return result->clipped_frames;
-  return {.modules = verdict.present()};
+std::vector<ClippedFrames> clipped_frames_of(const Verdict& verdict, bool has_constants) {
+  const auto by_result = [&](const std::optional<TrainResult>& result) -> ClippedFrames {
+    // Builders do not count the pixels that their constants mask, but these files may lack that mask.
+    const bool is_counted = result && (has_constants || result->dark_run == RunId{});
+    if (is_counted && result->clipped == 0) return {};
+    if (is_counted && !result->clipped_frames.modules.empty()) return result->clipped_frames;
+    return {.modules = verdict.present()};
+  };
+  if (verdict.block.count == 0) return {by_result(verdict.result)};
+  std::vector<ClippedFrames> clipped;
+  std::ranges::transform(verdict.results, std::back_inserter(clipped), by_result);
+  return clipped;
 }
 
 FrameMarks::FrameMarks(RunSettings settings, Bytes constants)
@@ -73,21 +79,39 @@ FrameMarks::FrameMarks(RunSettings settings, Bytes constants)
                                              settings_.conversion, !settings_.notes_unstated);
 }
 
-void FrameMarks::add(const Piece& piece, const ClippedFrames& clipped) {
+void FrameMarks::add(const Piece& piece, std::span<const PieceStretch> stretches,
+                     std::span<const ClippedFrames> clipped) {
+  if (std::ranges::all_of(stretches, &PieceStretch::is_out_of_step)) return;
   const std::optional<PieceIndex> index = read_piece_index(piece.bytes.span(), piece.bytes.size());
   if (!index) throw std::runtime_error("a piece has no valid index");
-  if (settings_.has_frame_notes()) {
-    std::optional<Annex> annex = read_annex(piece.bytes, *index);
-    if (!annex) throw std::runtime_error("a piece has no valid notes on its frames");
-    annexes_[piece.info.key.train] = std::move(*annex);
+  std::map<std::uint32_t, Annex> annexes;
+  if (settings_.has_frame_notes()) annexes = read_annexes(piece.bytes, *index).value_or(annexes);
+  for (const PieceStretch& stretch : stretches) {
+    if (stretch.is_out_of_step) continue;
+    for (std::uint32_t offset = stretch.trains.offset; stretch.trains.contains(offset); ++offset) {
+      const TrainId train = stretch.train_at(offset);
+      if (settings_.has_frame_notes()) {
+        if (!annexes.contains(offset)) {
+          throw std::runtime_error("a piece has no valid notes on its frames");
+        }
+        annexes_[train] = std::move(annexes.at(offset));
+      }
+      trains_[train] =
+          mark(piece, std::ranges::equal_range(index->chunks, offset, {}, &Chunk::train),
+               offset < clipped.size() ? &clipped[offset] : nullptr);
+    }
   }
+}
+
+std::vector<FrameMarks::Frame> FrameMarks::mark(const Piece& piece, std::span<const Chunk> chunks,
+                                                const ClippedFrames* clipped) {
   const auto is_clipped = [&](const Chunk& chunk) {
-    return clipped.contains(piece.info.key.part.index, chunk.position);
+    return clipped == nullptr || clipped->contains(piece.info.key.part.index, chunk.position);
   };
-  std::vector<Frame>& frames = trains_[piece.info.key.train] = {};
+  std::vector<Frame> frames;
   std::vector<Chunk> unpacked;
   std::vector<std::size_t> places;  // Of those, in `frames`.
-  for (const Chunk& chunk : index->chunks) {
+  for (const Chunk& chunk : chunks) {
     if (chunk.row() >= stored_.frames) throw std::runtime_error("a piece has too many frames");
     if (has_gain_ || is_clipped(chunk)) {
       unpacked.push_back(chunk);
@@ -101,6 +125,7 @@ void FrameMarks::add(const Piece& piece, const ClippedFrames& clipped) {
   if (!decoder_.decode(chunks_in(piece.bytes, unpacked), stored_.frame_words(), take)) {
     throw std::runtime_error("a frame does not decode");
   }
+  return frames;
 }
 
 std::vector<std::uint32_t> FrameMarks::usual_mask(const Chunk& chunk) const {

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -16,8 +17,8 @@
 
 namespace trainline {
 
-// The frames that a verdict does not clear of clipped values.
-ClippedFrames clipped_frames_of(const Verdict& verdict, bool has_constants);
+// The frames that a verdict does not clear of clipped values, by their trains' offsets.
+std::vector<ClippedFrames> clipped_frames_of(const Verdict& verdict, bool has_constants);
 
 // The datasets image/mask and image/gain of one module's fetched file. Recording stores neither,
 // because both follow from the frames and the constants. Frames with equal masks share one chunk of
@@ -27,11 +28,13 @@ class FrameMarks {
   // `constants` are the module's, or empty if the run has none.
   FrameMarks(RunSettings settings, Bytes constants);
 
-  // Only frames that are `clipped`, or have gain stages, are unpacked. Throws if it is malformed.
-  void add(const Piece& piece, const ClippedFrames& clipped);
+  // Takes those of the piece's stretches that are in step. Only frames that have gain stages, are
+  // `clipped`, or lie beyond its end, are unpacked. Throws if the piece is malformed.
+  void add(const Piece& piece, std::span<const PieceStretch> stretches,
+           std::span<const ClippedFrames> clipped);
   // For the frames of all pieces, in the order of their trains. The caller holds hdf5::lock().
   void write(OverlayFile& file, hid_t image, std::size_t frames) const;
-  // Of the pieces, if the run has frame notes.
+  // Of the trains, if the run has frame notes.
   [[nodiscard]] const std::map<TrainId, Annex>& annexes() const { return annexes_; }
 
  private:
@@ -41,6 +44,8 @@ class FrameMarks {
     Packed gain = nullptr;
   };
 
+  std::vector<Frame> mark(const Piece& piece, std::span<const Chunk> chunks,
+ const ClippedFrames* clipped);
   [[nodiscard]] std::vector<std::uint32_t> usual_mask(const Chunk& chunk) const;
   Frame look_at(const Chunk& chunk, Planes planes, bool is_clipped);
   // `words` are the frame as it was read out, or else as photons.

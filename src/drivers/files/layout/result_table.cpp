@@ -21,9 +21,13 @@ constexpr unsigned kFormatWithDoubtfulChips = 6;
 constexpr unsigned kFormatWithReasons = 6;
 
 // Ledgers up to release 0.4.0 count frames as measured even if no module was.
-bool is_measured(const Verdict& verdict) {
-  return verdict.result && verdict.result->is_measured() &&
-         !(verdict.present() - verdict.result->missing).empty();
+bool is_measured(const LedgerRow& entry) {
+  return entry.result && entry.result->is_measured() &&
+         !(entry.present() - entry.result->missing).empty();
+}
+
+const Tuning& tuning_of(const Run& run, const LedgerRow& row) {
+  return run.tuning_of({.train = row.train, .outcome = row.outcome, .attempt = row.attempt});
 }
 
 bool has_frame_results(const Run& run) {
@@ -31,53 +35,53 @@ bool has_frame_results(const Run& run) {
 }
 
 template <class Pick>
-void write_column(hid_t group, const char* name, const LedgerBlock& verdicts, Pick pick) {
-  std::vector<std::invoke_result_t<Pick, const Verdict&>> column;
-  std::ranges::transform(verdicts, std::back_inserter(column), pick);
+void write_column(hid_t group, const char* name, const LedgerRows& rows, Pick pick) {
+  std::vector<std::invoke_result_t<Pick, const LedgerRow&>> column;
+  std::ranges::transform(rows, std::back_inserter(column), pick);
   write_array(group, name, column);
 }
 
 // (trains, frames). `pick` gives a measured train's row, or nothing.
 template <class T, class Pick>
-void write_frames(hid_t group, const char* name, const Run& run, const LedgerBlock& verdicts,
+void write_frames(hid_t group, const char* name, const Run& run, const LedgerRows& rows,
                   T unknown, Pick pick) {
   const std::size_t frames = run.settings.frames();
-  std::vector<T> table(verdicts.size() * frames, unknown);
-  for (std::size_t row = 0; row < verdicts.size(); ++row) {
-    if (!is_measured(verdicts[row])) continue;
-    const std::vector<T> values = pick(verdicts[row]);
+  std::vector<T> table(rows.size() * frames, unknown);
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    if (!is_measured(rows[row])) continue;
+    const std::vector<T> values = pick(rows[row]);
     if (values.size() == frames) std::ranges::copy(values, &table[row * frames]);
   }
-  hdf5::write_shaped(group, name, table, {verdicts.size(), frames});
+  hdf5::write_shaped(group, name, table, {rows.size(), frames});
 }
 
-void write_decisions(hid_t group, const Run& run, const LedgerBlock& verdicts) {
+void write_decisions(hid_t group, const Run& run, const LedgerRows& rows) {
   if (run.settings.keep == Keep::all || run.settings.ledger_format < kFormatWithReasons) return;
-  write_frames(group, "reason", run, verdicts, raw(FrameReason::unknown), [](const Verdict& it) {
+  write_frames(group, "reason", run, rows, raw(FrameReason::unknown), [](const LedgerRow& it) {
     std::vector<std::uint8_t> codes;
     for (const FrameReason reason : it.result->by_frame.reasons) codes.push_back(raw(reason));
     return codes;
   });
   name_frame_reasons(group);
   if (run.settings.keep != Keep::spots) return;
-  write_frames(group, "spots", run, verdicts, std::uint16_t{UINT16_MAX},
-               [](const Verdict& it) { return it.result->by_frame.spots; });
+  write_frames(group, "spots", run, rows, std::uint16_t{UINT16_MAX},
+               [](const LedgerRow& it) { return it.result->by_frame.spots; });
 }
 
-void write_frame_results(hid_t results, const Run& run, const LedgerBlock& verdicts) {
+void write_frame_results(hid_t results, const Run& run, const LedgerRows& rows) {
   if (!has_frame_results(run)) return;
   const RunSettings& settings = run.settings;
   const hdf5::Handle group = create_group(results, "frames");
-  std::vector<std::uint64_t> ids(verdicts.size() * settings.frames());
+  std::vector<std::uint64_t> ids(rows.size() * settings.frames());
   for (std::size_t i = 0; i < ids.size(); ++i) {
     ids[i] = pulse_at(settings.pulses, i % settings.frames()).id;
   }
-  hdf5::write_shaped(group, "pulseId", ids, {verdicts.size(), settings.frames()});
-  write_frames(group, "litPixels", run, verdicts, 0U,
-               [](const Verdict& it) { return it.result->by_frame.lit; });
-  write_frames(group, "intensity", run, verdicts, static_cast<float>(kUnknown),
-               [](const Verdict& it) { return it.result->by_frame.intensity; });
-  write_frames(group, "known", run, verdicts, std::uint8_t{0}, [&](const Verdict& it) {
+  hdf5::write_shaped(group, "pulseId", ids, {rows.size(), settings.frames()});
+  write_frames(group, "litPixels", run, rows, 0U,
+               [](const LedgerRow& it) { return it.result->by_frame.lit; });
+  write_frames(group, "intensity", run, rows, static_cast<float>(kUnknown),
+               [](const LedgerRow& it) { return it.result->by_frame.intensity; });
+  write_frames(group, "known", run, rows, std::uint8_t{0}, [&](const LedgerRow& it) {
     std::vector<std::uint8_t> known(settings.frames());
     for (unsigned at = 0; at < known.size(); ++at)
       known[at] = it.result->by_frame.is_measured(at) ? 1 : 0;
@@ -85,17 +89,17 @@ void write_frame_results(hid_t results, const Run& run, const LedgerBlock& verdi
   });
   if (settings.applied_conversion().common_mode &&
       settings.ledger_format >= kFormatWithDoubtfulChips) {
-    write_frames(group, "doubtfulChips", run, verdicts, std::uint16_t{UINT16_MAX},
-                 [&](const Verdict& it) {
+    write_frames(group, "doubtfulChips", run, rows, std::uint16_t{UINT16_MAX},
+                 [&](const LedgerRow& it) {
                    std::vector<std::uint16_t> chips = it.result->by_frame.doubtful_chips;
                    chips.resize(settings.frames());
                    return chips;
                  });
   }
-  write_frames(group, "hit", run, verdicts, std::uint8_t{0}, [&](const Verdict& it) {
+  write_frames(group, "hit", run, rows, std::uint8_t{0}, [&](const LedgerRow& it) {
     const std::size_t pixels =
         (settings.shape.modules - it.result->missing.size()) * settings.shape.frame_pixels();
-    const Tuning& tuning = run.tuning_of(it);
+    const Tuning& tuning = tuning_of(run, it);
     const FrameResults& found = it.result->by_frame;
     std::vector<std::uint8_t> hits(found.lit.size());
     for (unsigned at = 0; at < hits.size(); ++at) {
@@ -105,26 +109,26 @@ void write_frame_results(hid_t results, const Run& run, const LedgerBlock& verdi
     }
     return hits;
   });
-  write_decisions(group, run, verdicts);
+  write_decisions(group, run, rows);
 }
 
-void write_regions(hid_t group, const Run& run, const LedgerBlock& verdicts, TableForm& form) {
+void write_regions(hid_t group, const Run& run, const LedgerRows& rows, TableForm& form) {
   constexpr std::size_t kBounds = 5;
   struct Columns {
     std::vector<double> intensity;
     std::vector<std::uint32_t> bounds;
   };
-  for (const Verdict& verdict : verdicts) {
-    for (const Region& region : run.tuning_of(verdict).regions) form.regions.insert(region.name);
+  for (const LedgerRow& entry : rows) {
+    for (const Region& region : tuning_of(run, entry).regions) form.regions.insert(region.name);
   }
   std::map<std::string, Columns> regions;
   for (const std::string& name : form.regions) {
-    regions[name].intensity.resize(verdicts.size(), kUnknown);
-    regions[name].bounds.resize(verdicts.size() * kBounds);
+    regions[name].intensity.resize(rows.size(), kUnknown);
+    regions[name].bounds.resize(rows.size() * kBounds);
   }
-  for (std::size_t row = 0; row < verdicts.size(); ++row) {
-    const std::optional<TrainResult>& result = verdicts[row].result;
-    const Tuning& tuning = run.tuning_of(verdicts[row]);
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    const std::optional<TrainResult>& result = rows[row].result;
+    const Tuning& tuning = tuning_of(run, rows[row]);
     for (std::size_t i = 0; i < tuning.regions.size(); ++i) {
       const Region& it = tuning.regions[i];
       auto& [intensity, bounds] = regions[it.name];
@@ -136,11 +140,11 @@ void write_regions(hid_t group, const Run& run, const LedgerBlock& verdicts, Tab
   for (const auto& [name, columns] : regions) {
     const hdf5::Handle region = create_group(group, "regions/" + name);
     write_array(region, "intensity", columns.intensity);
-    hdf5::write_shaped(region, "bounds", columns.bounds, {verdicts.size(), kBounds});
+    hdf5::write_shaped(region, "bounds", columns.bounds, {rows.size(), kBounds});
     if (!has_frame_results(run)) continue;
-    write_frames(region, "frames", run, verdicts, static_cast<float>(kUnknown),
-                 [&, &wanted = name](const Verdict& it) {
-                   const std::vector<Region>& all = run.tuning_of(it).regions;
+    write_frames(region, "frames", run, rows, static_cast<float>(kUnknown),
+                 [&, &wanted = name](const LedgerRow& it) {
+                   const std::vector<Region>& all = tuning_of(run, it).regions;
                    const std::size_t index =
                        std::ranges::find(all, wanted, &Region::name) - all.begin();
                    const std::vector<std::vector<float>>& found = it.result->by_frame.regions;
@@ -150,11 +154,11 @@ void write_regions(hid_t group, const Run& run, const LedgerBlock& verdicts, Tab
 }
 
 // After an outage, hits may have been chosen by a tuning that the catalog has lost.
-Tuning stated_tuning(const Run& run, const Verdict& verdict) {
-  const Tuning& known = run.tuning_of(verdict);
-  const bool is_forgotten = verdict.saved() && run.settings.keep != Keep::all &&
-                            verdict.train <= run.in_doubt_through &&
-                            !was_made_with(verdict.attempt, known);
+Tuning stated_tuning(const Run& run, const LedgerRow& entry) {
+  const Tuning& known = tuning_of(run, entry);
+  const bool is_forgotten = entry.saved() && run.settings.keep != Keep::all &&
+                            entry.train <= run.in_doubt_through &&
+                            !was_made_with(entry.attempt, known);
   if (!is_forgotten) return known;
   return {.revision = UINT32_MAX,
           .lit_photons = kUnknown,
@@ -162,59 +166,59 @@ Tuning stated_tuning(const Run& run, const Verdict& verdict) {
           .spots = {0, 0, kUnknown, kUnknown}};
 }
 
-void write_stages(hid_t group, const LedgerBlock& verdicts, TableForm& form) {
+void write_stages(hid_t group, const LedgerRows& rows, TableForm& form) {
   std::map<std::string, std::map<std::size_t, const StageResult*>> stages;  // By name and row.
-  for (std::size_t row = 0; row < verdicts.size(); ++row) {
-    if (!verdicts[row].result) continue;
-    for (const StageResult& stage : verdicts[row].result->stages) stages[stage.name][row] = &stage;
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    if (!rows[row].result) continue;
+    for (const StageResult& stage : rows[row].result->stages) stages[stage.name][row] = &stage;
   }
   for (const auto& [name, width] : form.stage_widths) stages.try_emplace(name);
-  for (const auto& [name, rows] : stages) {
+  for (const auto& [name, results] : stages) {
     std::size_t& width = form.stage_widths.try_emplace(name, 1).first->second;
-    for (const auto& [row, stage] : rows) width = std::max(width, stage->values.size());
-    std::vector<float> values(verdicts.size() * width, static_cast<float>(kUnknown));
-    std::vector<std::string> states(verdicts.size(),
+    for (const auto& [row, stage] : results) width = std::max(width, stage->values.size());
+    std::vector<float> values(rows.size() * width, static_cast<float>(kUnknown));
+    std::vector<std::string> states(rows.size(),
                                     std::string(stage_state_name(StageResult::State::skipped)));
-    for (const auto& [row, stage] : rows) {
+    for (const auto& [row, stage] : results) {
       std::ranges::copy(stage->values, &values[row * width]);
       states[row] = stage_state_name(stage->state);
     }
     const hdf5::Handle stage = create_group(group, "stages/" + name);
-    hdf5::write_shaped(stage, "values", values, {verdicts.size(), width});
+    hdf5::write_shaped(stage, "values", values, {rows.size(), width});
     hdf5::write_text_column(stage, "state", states);
   }
 }
 
 }  // namespace
 
-void write_missing_modules(hid_t group, const Run& run, const LedgerBlock& verdicts,
-                           const std::function<ModuleSet(const Verdict&)>& present) {
+void write_missing_modules(hid_t group, const Run& run, const LedgerRows& rows,
+                           const std::function<ModuleSet(const LedgerRow&)>& present) {
   const ModuleSet all = ModuleSet::first(run.settings.shape.modules);
   std::vector<std::uint64_t> words;
-  for (const Verdict& verdict : verdicts) {
-    const ModuleSet missing = all - present(verdict);
+  for (const LedgerRow& entry : rows) {
+    const ModuleSet missing = all - present(entry);
     words.push_back(missing.low);
     if (all.high != 0) words.push_back(missing.high);
   }
   if (all.high == 0) return write_array(group, "missingModules", words);
-  hdf5::write_shaped(group, "missingModules", words, {verdicts.size(), 2});
+  hdf5::write_shaped(group, "missingModules", words, {rows.size(), 2});
 }
 
-void write_results(hid_t group, const Run& run, const LedgerBlock& verdicts, TableForm& form) {
+void write_results(hid_t group, const Run& run, const LedgerRows& rows, TableForm& form) {
   const auto column = [&](const char* name, auto pick) {
-    write_column(group, name, verdicts, pick);
+    write_column(group, name, rows, pick);
   };
   const auto measured = [&](const char* name, auto field, auto unknown) {
-    column(name, [&](const Verdict& it) {
+    column(name, [&](const LedgerRow& it) {
       return is_measured(it) ? std::invoke(field, *it.result) : unknown;
     });
   };
   const auto tuned = [&](const char* name, auto field) {
-    column(name, [&](const Verdict& it) { return stated_tuning(run, it).*field; });
+    column(name, [&](const LedgerRow& it) { return stated_tuning(run, it).*field; });
   };
-  column("trainId", [](const Verdict& it) { return raw(it.train); });
-  column("known", [](const Verdict& it) -> std::uint8_t { return is_measured(it) ? 1 : 0; });
-  write_missing_modules(group, run, verdicts, [](const Verdict& it) {
+  column("trainId", [](const LedgerRow& it) { return raw(it.train); });
+  column("known", [](const LedgerRow& it) -> std::uint8_t { return is_measured(it) ? 1 : 0; });
+  write_missing_modules(group, run, rows, [](const LedgerRow& it) {
     return is_measured(it) ? it.good() - it.result->missing : ModuleSet{};
   });
   measured(
@@ -222,22 +226,22 @@ void write_results(hid_t group, const Run& run, const LedgerBlock& verdicts, Tab
   measured("hits", &TrainResult::hits, 0U);
   measured("hitRate", &TrainResult::hit_rate, kUnknown);
   measured("intensity", &TrainResult::intensity, kUnknown);
-  column("clipped", [](const Verdict& it) { return it.result ? it.result->clipped : 0; });
+  column("clipped", [](const LedgerRow& it) { return it.result ? it.result->clipped : 0; });
   tuned("tuning", &Tuning::revision);
   tuned("litPhotons", &Tuning::lit_photons);
   tuned("hitPercent", &Tuning::hit_percent);
   if (run.settings.keep == Keep::spots) {
     const auto for_spots = [&](const char* name, auto field) {
-      column(name, [&](const Verdict& it) { return stated_tuning(run, it).spots.*field; });
+      column(name, [&](const LedgerRow& it) { return stated_tuning(run, it).spots.*field; });
     };
     for_spots("minSpots", &SpotTuning::min_spots);
     for_spots("spotPixels", &SpotTuning::min_pixels);
     for_spots("spotSigma", &SpotTuning::sigma);
     for_spots("spotDispersion", &SpotTuning::dispersion);
   }
-  write_frame_results(group, run, verdicts);
-  write_regions(group, run, verdicts, form);
-  write_stages(group, verdicts, form);
+  write_frame_results(group, run, rows);
+  write_regions(group, run, rows, form);
+  write_stages(group, rows, form);
 }
 
 }  // namespace trainline

@@ -52,15 +52,15 @@ std::vector<std::uint64_t> count_up(std::uint64_t from, std::size_t size, std::u
 
 // Writes a file whose sources each have one entry for every train of the run.
 fs::path write_table(const fs::path& path, const Run& run, std::uint32_t sequence,
-                     const LedgerBlock& verdicts, std::vector<ExdfSource> sources,
+                     const LedgerRows& rows, std::vector<ExdfSource> sources,
                      const std::function<void(hid_t file)>& write_data) {
   const std::size_t size = run.trains_before(*run.last + 1);
   const std::vector<std::uint64_t> first = count_up(0, size);
   const std::vector<std::uint64_t> count(size, 1);
   for (ExdfSource& source : sources) std::tie(source.first, source.count) = std::tie(first, count);
   TriggerTimes times;
-  for (const Verdict& verdict : verdicts)
-    times[verdict.train] = trigger_time(run.settings, verdict);
+  for (const LedgerRow& entry : rows)
+    times[entry.train] = trigger_time(run.settings, entry);
   return write_hdf5_file(path, [&](hid_t file) {
     write_exdf_index(file, {run.id, sequence}, run.settings, run.settings.labels,
                      count_up(raw(run.first), size, run.step()), times, sources);
@@ -69,13 +69,13 @@ fs::path write_table(const fs::path& path, const Run& run, std::uint32_t sequenc
 }
 
 // A row for each fragment that is kept apart, with the header of its first frame.
-void write_out_of_step(hid_t file, const LedgerBlock& verdicts) {
+void write_out_of_step(hid_t file, const LedgerRows& rows) {
   std::vector<std::uint64_t> trains, numbers;
   std::vector<std::uint32_t> modules;
   std::vector<std::int64_t> stamps;
-  for (const Verdict& verdict : verdicts) {
-    for (const auto& [module, header] : verdict.out_of_step) {
-      trains.push_back(raw(verdict.train));
+  for (const LedgerRow& entry : rows) {
+    for (const auto& [module, header] : entry.out_of_step) {
+      trains.push_back(raw(entry.train));
       modules.push_back(module);
       numbers.push_back(header.number);
       stamps.push_back(header.stamp.value_or(-1ns).count());
@@ -288,7 +288,7 @@ std::string ledger_file_name(RangeKey sequence, Processing processing) {
 
 fs::path export_readings(const fs::path& folder, const Run& run,
                          const std::vector<Readings>& readings, const ArraySpill& arrays,
-                         std::uint32_t sequence, TableForm& form, const LedgerBlock& verdicts) {
+                         std::uint32_t sequence, TableForm& form, const LedgerRows& rows) {
   std::map<std::string, std::map<std::string, std::vector<Stretch>>> devices;
   for (const Readings& part : readings) {
     for (const Series& series : part.series) {
@@ -299,7 +299,7 @@ fs::path export_readings(const fs::path& folder, const Run& run,
   std::vector<ExdfSource> sources;
   for (const auto& [device, properties] : form.devices) sources.push_back({"CONTROL", device});
   const fs::path path = folder / readings_file_name({run.id, sequence}, run.settings.processing);
-  return write_table(path, run, sequence, verdicts, sources, [&](hid_t file) {
+  return write_table(path, run, sequence, rows, sources, [&](hid_t file) {
     for (auto& [device, properties] : form.devices) {
       for (auto& [property, forms] : properties) {
         write_measures(file, fmt::format("{}/{}", device, property), run, devices[device][property],
@@ -309,21 +309,21 @@ fs::path export_readings(const fs::path& folder, const Run& run,
   });
 }
 
-fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerBlock& verdicts,
+fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerRows& rows,
                        std::uint32_t sequence, TableForm& form) {
   std::vector<std::uint64_t> trains, decided;
   std::vector<std::uint32_t> frames;
   std::vector<std::uint8_t> unverified;
   std::vector<std::string> outcomes, reasons, qualities;
-  for (const Verdict& verdict : verdicts) {
-    trains.push_back(raw(verdict.train));
-    decided.push_back(nanoseconds(verdict.decided_at));
-    frames.push_back(verdict.frames);
-    unverified.push_back(is_unverified(run.settings, verdict) ? 1 : 0);
-    outcomes.emplace_back(is_track(run.id) ? outcome_in_track(verdict.saved())
-                                           : outcome_name(verdict));
-    qualities.emplace_back(name_of(verdict.time_quality));
-    reasons.emplace_back(explain(verdict));
+  for (const LedgerRow& entry : rows) {
+    trains.push_back(raw(entry.train));
+    decided.push_back(nanoseconds(entry.decided_at));
+    frames.push_back(entry.frames);
+    unverified.push_back(is_unverified(run.settings, entry) ? 1 : 0);
+    outcomes.emplace_back(is_track(run.id) ? outcome_in_track(entry.saved())
+                                           : outcome_name(entry));
+    qualities.emplace_back(name_of(entry.time_quality));
+    reasons.emplace_back(explain(entry));
   }
   std::vector<ExdfSource> sources{{"INSTRUMENT", kLedgerSource}, {"INSTRUMENT", kResultsSource}};
   if (const auto& source = run.settings.source) {
@@ -331,10 +331,10 @@ fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerBlock
   }
   return write_table(
       folder / ledger_file_name({run.id, sequence}, run.settings.processing), run, sequence,
-      verdicts, sources, [&](hid_t file) {
+      rows, sources, [&](hid_t file) {
         const Handle group = create_group(file, "INSTRUMENT/" + sources.front().name);
         write_array(group, "trainId", trains);
-        if (!is_track(run.id)) write_missing_modules(group, run, verdicts, &Verdict::good);
+        if (!is_track(run.id)) write_missing_modules(group, run, rows, &LedgerRow::good);
         write_array(group, "decidedAt", decided);
         if (!is_track(run.id)) write_array(group, "frames", frames);
         hdf5::write_text_column(group, "outcome", outcomes);
@@ -342,9 +342,9 @@ fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerBlock
         if (is_track(run.id)) return;
         hdf5::write_text_column(group, "timeQuality", qualities);
         if (has_unverified_trains(run.settings)) write_array(group, "unverified", unverified);
-        write_out_of_step(file, verdicts);
+        write_out_of_step(file, rows);
         write_results(create_group(file, std::string("INSTRUMENT/") + kResultsSource), run,
-                      verdicts, form);
+                      rows, form);
       });
 }
 

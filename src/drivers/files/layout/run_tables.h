@@ -7,6 +7,7 @@
 #include "catalog/run.h"
 #include "files/layout/array_spill.h"
 #include "files/layout/table_form.h"
+#include "catalog/ledger_row.h"
 
 namespace trainline {
 
@@ -21,14 +22,14 @@ std::string ledger_file_name(RangeKey sequence, Processing processing);    // â€
 // Both cover the trains from `run.first` to `run.last`, which a caller may narrow. Both
 // have all that `form` has, and widen it where their trains need more.
 // `readings` are in train order, and `arrays` has taken theirs. Trains that they do not cover get
-// unknown values. `verdicts` give the trains' times, where those were measured.
+// unknown values. `rows` give the trains' times, where those were measured.
 std::filesystem::path export_readings(const std::filesystem::path& folder, const Run& run,
                                       const std::vector<Readings>& readings,
                                       const ArraySpill& arrays, std::uint32_t sequence,
-                                      TableForm& form, const LedgerBlock& verdicts = {});
-// `verdicts` has one for each of those trains, in order.
+                                      TableForm& form, const LedgerRows& rows = {});
+// `rows` has one for each of those trains, in order.
 std::filesystem::path export_ledger(const std::filesystem::path& folder, const Run& run,
-                                    const LedgerBlock& verdicts, std::uint32_t sequence,
+                                    const LedgerRows& rows, std::uint32_t sequence,
                                     TableForm& form);
 
 // Writes folder/calibration/pixels.h5, from each module's constants.

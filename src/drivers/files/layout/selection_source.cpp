@@ -38,25 +38,23 @@ void SelectionSource::Table::add_row(TrainId train, std::uint64_t pulse) {
 }
 
 SelectionSource::SelectionSource(const RunSettings& run, unsigned module,
-                                 std::span<const std::uint64_t> trains, const Log& log,
+                                 std::span<const std::uint64_t> trains, std::span<const std::uint64_t> piece_offsets,
                                  const std::map<TrainId, Annex>& annexes) {
   const std::string name = selection_source_name(run.detector_name, module);
   frames_.name = name + "/frames";
   if (run.keep == Keep::spots) spots_.name = name + "/spots";
   if (run.keeps_originals()) audit_.name = name + "/audit";
-  auto next = log.records.begin();
-  for (const std::uint64_t train : trains) {
+  for (std::size_t row = 0; row < trains.size(); ++row) {
     for (Table* table : {&frames_, &spots_, &audit_}) {
       table->first.push_back(table->trains.size());
       table->count.push_back(0);
     }
-    if (next == log.records.end() || raw(next->first.train) != train) continue;
-    add(run, (next++)->second, annexes.at(TrainId{train}));
+    const TrainId train{trains[row]};
+    if (piece_offsets[row] != 0) add(run, train, piece_offsets[row], annexes.at(train));
   }
 }
 
-void SelectionSource::add(const RunSettings& run, const Record& record, const Annex& annex) {
-  const TrainId train = record.info.key.train;
+void SelectionSource::add(const RunSettings& run, TrainId train, std::uint64_t piece_offset, const Annex& annex) {
   const FrameNotes& notes = annex.notes;
   if (notes.reasons.size() != run.frames() || notes.counts.empty() != spots_.name.empty()) {
     throw std::runtime_error(fmt::format("the notes of train {} do not fit its run", raw(train)));
@@ -71,7 +69,7 @@ void SelectionSource::add(const RunSettings& run, const Record& record, const An
     tunings_.push_back(notes.tuning);
     if (audited_.back() == 0 || original == annex.originals.end()) continue;
     audit_.add_row(train, pulse);
-    chunk_offsets_.push_back(record.piece_offset() + original->offset);
+    chunk_offsets_.push_back(piece_offset + original->offset);
     chunk_sizes_.push_back((original++)->size);
   }
   counts_.insert(counts_.end(), notes.counts.begin(), notes.counts.end());

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "files/layout/exdf_index.h"
-#include "files/store/records.h"
 #include "processing/spots/frame_notes.h"
 
 namespace trainline {
@@ -23,9 +22,10 @@ std::string spots_path(hid_t file, std::string_view detector, unsigned module);
 // lies under REDUCTION, where EXtra-data does not ask for it in each train.
 class SelectionSource {
  public:
-  // `annexes` has that of each piece in the log. Throws if one does not fit the run.
+  // Each train has the offset of its piece in the file and an annex, or else the offset 0. Throws if
+  // an annex does not fit the run.
   SelectionSource(const RunSettings& run, unsigned module, std::span<const std::uint64_t> trains,
-                  const Log& log, const std::map<TrainId, Annex>& annexes);
+                  std::span<const std::uint64_t> piece_offsets, const std::map<TrainId, Annex>& annexes);
 
   // They point into this object.
   [[nodiscard]] std::vector<ExdfSource> sources() const;
@@ -44,7 +44,7 @@ class SelectionSource {
     void add_row(TrainId train, std::uint64_t pulse);
   };
 
-  void add(const RunSettings& run, const Record& record, const Annex& annex);
+  void add(const RunSettings& run, TrainId train, std::uint64_t piece_offset, const Annex& annex);
 
   Table frames_, spots_, audit_;
   std::vector<std::uint8_t> kept_, reasons_, audited_;

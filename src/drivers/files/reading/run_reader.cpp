@@ -8,6 +8,7 @@
 #include "files/layout/constants_files.h"
 #include "files/names.h"
 #include "processing/reading/train_decoder.h"
+#include "files/store/stretches.h"
 
 namespace trainline {
 namespace {
@@ -20,9 +21,9 @@ std::runtime_error damaged(const fs::path& file) {
   return std::runtime_error(file.string() + " is damaged; fetch the run into this folder again");
 }
 
-std::vector<Chunk> read_chunks(const fs::path& path, const Record& record) {
+std::vector<Chunk> read_chunks(const fs::path& path, const RecordEntry& record) {
   const std::size_t size = record.info.digest.size;
-  const std::size_t tail = std::min(size, max_index_bytes({.frames = record.info.frames}));
+  const std::size_t tail = index_tail_bytes(record.info);
   const DiskFile file(path, DiskFile::Mode::read_only);
   const auto index = read_piece_index(file.read(record.end() - tail, tail).span(), size);
   if (!index) throw damaged(path);
@@ -73,20 +74,32 @@ void RunReader::learn_settings(unsigned module, const FileSum& sum) {
   }
 }
 
-std::optional<Record> RunReader::find_record(unsigned module, const FileSum& file, TrainId train,
-                                             bool with_out_of_step) {
+PiecePlace RunReader::find_piece(unsigned module, const FileSum& file, TrainId train,
+                                 bool with_out_of_step) {
   const std::scoped_lock lock(mutex_);
-  auto& [name, seal, out_of_step] = seals_[module];
+  auto& [name, seal, stretches] = seals_[module];
   if (name != file.name) {
-    seal = index_.seal_of(file);
-    out_of_step = seal.unlisted();
+    seal = std::make_shared<const Seal>(index_.seal_of(file));
+    stretches = seal->stretches();
     name = file.name;
   }
-  const auto train_of = [](const Seal::Entry& entry) { return entry.info.key.train; };
-  const auto found = std::ranges::lower_bound(seal.entries, train, {}, train_of);
-  if (found == seal.entries.end() || train_of(*found) != train) return std::nullopt;
-  if (!with_out_of_step && std::ranges::binary_search(out_of_step, found->info.key)) return {};
-  return Record{*found};
+  PiecePlace place{module, index_.folder / file.name};
+  const PieceStretch* stretch = find_stretch(stretches, train);
+  if (stretch == nullptr || (stretch->is_out_of_step && !with_out_of_step)) return place;
+  const auto key_of = [](const Seal::Entry& entry) { return entry.info.key; };
+  place.record = {seal,
+                  &*std::ranges::lower_bound(seal->entries, stretch->key(seal->key), {}, key_of)};
+  place.offset = (train - stretch->block) / stretch->step;
+  return place;
+}
+
+std::vector<Chunk> RunReader::chunks_at(const PiecePlace& place) {
+  const std::scoped_lock lock(mutex_);
+  if (last_index_.first != place.record) {
+    last_index_ = {place.record, read_chunks(place.file, *place.record)};
+  }
+  const auto own = std::ranges::equal_range(last_index_.second, place.offset, {}, &Chunk::train);
+  return {own.begin(), own.end()};
 }
 
 RunReader::Train RunReader::locate(TrainId train, std::span<const unsigned> modules,
@@ -103,13 +116,11 @@ RunReader::Train RunReader::locate(TrainId train, std::span<const unsigned> modu
       throw std::runtime_error(
           fmt::format("{} lacks the file with module {} of train {}", folder, module, raw(train)));
     }
-    const FileSum& file = files.at(module);
-    found.modules.push_back(
-        {module, index_.folder / file.name, find_record(module, file, train, with_out_of_step)});
+    found.modules.push_back(find_piece(module, files.at(module), train, with_out_of_step));
   }
   for (const auto& [module, file] : files) {
-    if (const std::optional<Record> record = find_record(module, file, train, true)) {
-      for (const Chunk& chunk : read_chunks(index_.folder / file.name, *record)) {
+    if (const PiecePlace piece = find_piece(module, file, train, true); piece.record) {
+      for (const Chunk& chunk : chunks_at(piece)) {
         found.positions.push_back(chunk.position);
         found.pulses.push_back(chunk.pulse_id());
         found.cells.push_back(chunk.cell());
@@ -141,8 +152,8 @@ std::vector<PiecePlace> RunReader::likely_next(const Train& train) try {
   for (const PiecePlace& piece : train.modules) {
     const auto file = index_.files[files].find(piece.module);
     if (file == index_.files[files].end()) break;
-    places.push_back({piece.module, index_.folder / file->second.name,
-                      find_record(piece.module, file->second, next)});
+    PiecePlace its = find_piece(piece.module, file->second, next);
+    if (its.record != piece.record) places.push_back(std::move(its));
   }
   return places;
 } catch (const std::runtime_error&) {
@@ -179,6 +190,8 @@ void RunReader::read(const Train& train, std::span<Pixel> out, unsigned threads,
   const std::size_t words = planes_ * rows_ * cols_;
   const std::size_t pixels = std::is_integral_v<Pixel> ? words : rows_ * cols_;
   check(out.size() == frames * train.modules.size() * pixels, "the array fits the train");
+  std::vector<std::uint32_t> offsets;
+  std::ranges::transform(train.modules, std::back_inserter(offsets), &PiecePlace::offset);
   std::vector<PiecePlace> places = train.modules;
   std::ranges::move(likely_next(train), std::back_inserter(places));
   std::unique_lock lock(mutex_);
@@ -186,7 +199,8 @@ void RunReader::read(const Train& train, std::span<Pixel> out, unsigned threads,
   lock.unlock();
   try {
     decode_train<Pixel>({train.modules.size(), train.positions, words,
-                         [&](std::size_t slot) { return loader.get(slot); }},
+                         [&](std::size_t slot) { return loader.get(slot); },
+                         offsets},
                         out, threads, put);
   } catch (const DamagedPiece& piece) {
     throw damaged(train.modules[piece.slot].file);

@@ -51,15 +51,16 @@ class RunReader {
  private:
   struct OpenFile {
     std::string name;
-    Seal seal;
-    std::vector<PieceKey> out_of_step;
+    std::shared_ptr<const Seal> seal;
+    std::vector<PieceStretch> stretches;
   };
 
   template <class Pixel, class Put>
   void read(const Train& train, std::span<Pixel> out, unsigned threads, Put put);
   void learn_settings(unsigned module, const FileSum& file);
-  std::optional<Record> find_record(unsigned module, const FileSum& file, TrainId train,
+  PiecePlace find_piece(unsigned module, const FileSum& file, TrainId train,
                                     bool with_out_of_step = false);
+  std::vector<Chunk> chunks_at(const PiecePlace& place);
   std::vector<PiecePlace> likely_next(const Train& train);
   const Calibrator& calibrator(unsigned module, const std::filesystem::path& file);
   std::vector<const Calibrator*> calibrators_of(const Train& train);
@@ -78,6 +79,7 @@ class RunReader {
   std::map<unsigned, OpenFile> seals_;                // By module: of the file last used.
   std::map<unsigned, const Calibrator> calibrators_;  // By module.
   LedgerFrames ledger_;                               // Of the file last used.
+  std::pair<std::shared_ptr<const RecordEntry>, std::vector<Chunk>> last_index_;
   std::optional<TrainId> last_read_;
   PieceLoader::Loaded read_ahead_;
 };

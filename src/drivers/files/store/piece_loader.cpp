@@ -21,7 +21,8 @@ std::optional<Bytes> PieceLoader::get(std::size_t index) {
   std::unique_lock lock(mutex_);
   while (pieces_.size() < std::min(index + 1 + ahead_, places_.size())) {
     const PiecePlace& place = places_[pieces_.size()];
-    pieces_.push_back(std::async(is_large(place) ? std::launch::async : std::launch::deferred,
+    const bool is_slow = is_large(place) && find_loaded(place) == nullptr;
+    pieces_.push_back(std::async(is_slow ? std::launch::async : std::launch::deferred,
                                  [this, &place] { return load(place); }));
   }
   const auto piece = pieces_[index];
@@ -32,10 +33,16 @@ std::optional<Bytes> PieceLoader::get(std::size_t index) {
 PieceLoader::Loaded PieceLoader::take_from(std::size_t index) {
   const std::scoped_lock lock(mutex_);
   Loaded loaded;
-  for (; index < pieces_.size(); ++index) {
+  for (std::size_t at = 0; at < places_.size(); ++at) {
+    const PiecePlace& place = places_[at];
+    const bool has_more = place.record && place.offset + 1 < place.record->info.block.count;
+    if (at < index ? !has_more : !is_large(place)) continue;
     try {
-      if (!is_large(places_[index])) continue;
-      if (const auto& piece = pieces_[index].get()) loaded.emplace_back(places_[index], *piece);
+      if (const Bytes* known = find_loaded(place)) {
+        loaded.emplace_back(place, *known);
+      } else if (at < pieces_.size()) {
+        if (const auto& piece = pieces_[at].get()) loaded.emplace_back(place, *piece);
+      }
     } catch (const std::system_error&) {
       continue;  // Whoever wants that piece will meet the error again.
     }
@@ -43,11 +50,19 @@ PieceLoader::Loaded PieceLoader::take_from(std::size_t index) {
   return loaded;
 }
 
+const Bytes* PieceLoader::find_loaded(const PiecePlace& place) const {
+  for (const auto& [known, bytes] : loaded_) {
+    if (known.record->info.key == place.record->info.key &&
+        known.record->info.digest == place.record->info.digest) {
+      return &bytes;
+    }
+  }
+  return nullptr;
+}
+
 std::optional<Bytes> PieceLoader::load(const PiecePlace& place) const {
   if (!place.record) return Bytes{};
-  for (const auto& [known, bytes] : loaded_) {
-    if (known.record && known.record->info == place.record->info) return bytes;
-  }
+  if (const Bytes* bytes = find_loaded(place)) return *bytes;
   const auto piece = read_record(DiskFile(place.file, DiskFile::Mode::read_only),
                                  place.record->piece_offset(), place.record->info);
   return piece ? std::optional(piece->bytes) : std::nullopt;

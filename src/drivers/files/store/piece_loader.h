@@ -1,7 +1,9 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <future>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -14,7 +16,8 @@ namespace trainline {
 struct PiecePlace {
   unsigned module = 0;
   std::filesystem::path file;
-  std::optional<Record> record;  // Nothing if the train lacks the module.
+  std::shared_ptr<const RecordEntry> record;  // Null if the train lacks the module.
+  std::uint32_t offset = 0;  // Chunk::train of its frames.
 };
 
 // Reads pieces on threads of its own, so that the disk works while earlier ones are being decoded.
@@ -29,10 +32,11 @@ class PieceLoader {
 
   // Empty if there is no record, and nothing if it fails its checksum. Throws as DiskFile does.
   std::optional<Bytes> get(std::size_t index);
-  // Those from `index` on that it has read ahead.
+  // Those from `index` on that it has read ahead, and the earlier ones that have further trains.
   Loaded take_from(std::size_t index);
 
  private:
+  [[nodiscard]] const Bytes* find_loaded(const PiecePlace& place) const;
   [[nodiscard]] std::optional<Bytes> load(const PiecePlace& place) const;
 
   std::vector<PiecePlace> places_;

@@ -19,8 +19,6 @@ constexpr std::array<char, 8> kMagic{'T', 'L', 'R', 'E', 'C', 'O', 'R', 'D'};
 constexpr std::size_t kWriteInPlaceFrom = 256 << 10;
 constexpr std::size_t kScanBytes = 8 << 20;
 
-constexpr std::size_t kMostHeaderBytes = kPage;
-
 // Never change this.
 struct FixedHeader {
   std::array<char, 8> magic = kMagic;
@@ -61,19 +59,13 @@ std::string encode_header(std::uint64_t offset, PieceInfo info,
   const std::string rest = version == 1 ? "" : to_fields(info);
   header.rest = version == 1 ? info.modules.low : word_for(rest);
   const std::string fixed = to_checked_archive(header);
-  check(fixed.size() == kFixedHeaderBytes && fixed.size() + rest.size() <= kMostHeaderBytes,
-        "a header has its stated size");
+  check(fixed.size() == kFixedHeaderBytes, "a header has its stated size");
   return fixed + rest;
 }
 
 bool is_zero(std::string_view bytes) {
   return bytes.empty() ||
          (bytes.front() == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
-}
-
-std::size_t index_tail_bytes(const PieceInfo& info) {
-  if (info.key.part.kind != Part::Kind::module) return 0;
-  return std::min<std::size_t>(info.digest.size, max_index_bytes({.frames = info.frames}));
 }
 
 // Gathers the page-aligned parts of one write.
@@ -191,7 +183,7 @@ class Scanner {
       entry.info.modules = ModuleSet{header->rest};
     } else {
       const auto size = static_cast<std::uint32_t>(header->rest);
-      if (size > kMostHeaderBytes - kFixedHeaderBytes) return std::nullopt;
+      if (size > end_ - offset - kFixedHeaderBytes) return std::nullopt;
       entry.header_bytes += size;
       const std::string_view rest =
           view(offset, entry.header_bytes).substr(kFixedHeaderBytes, size);
@@ -232,6 +224,15 @@ class Scanner {
 };
 
 }  // namespace
+
+std::size_t index_tail_bytes(const PieceInfo& info) {
+  if (info.key.part.kind != Part::Kind::module) return 0;
+  // A piece may also have the frames of trains that its attempt does not count.
+  std::uint32_t frames = info.block.trains.empty() ? info.frames : 0;
+  for (const BlockTrain& train : info.block.trains) frames = std::max(frames, train.frames);
+  return std::min<std::size_t>(
+      info.digest.size, max_index_bytes({.frames = frames}, std::max(info.block.count, 1U)));
+}
 
 void Log::add(Record record) {
   const PieceKey key = record.info.key;

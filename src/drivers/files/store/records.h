@@ -51,6 +51,9 @@ struct Log {
   void drop(const PieceKey& key);
 };
 
+// A module's piece has its index within this many bytes of its end.
+std::size_t index_tail_bytes(const PieceInfo& info);
+
 // Where the next records go in a file of `file_size`. A page that has been written is never written
 // again, so a torn append cannot harm an earlier one.
 std::uint64_t append_offset(std::uint64_t file_size);

@@ -13,6 +13,7 @@
 #include "files/names.h"
 #include "files/store/first_format.h"
 #include "files/store/label_file.h"
+#include "files/store/stretches.h"
 
 namespace trainline {
 namespace {
@@ -63,6 +64,7 @@ struct StoredContents {
   std::vector<PieceKey> unlisted;
   std::uint8_t segment = 0;
   std::optional<SourceSpec> source;
+  std::vector<PieceStretch> stretches;
 };
 
 // In the order of StoredContents.
@@ -73,7 +75,7 @@ auto stored_fields_of(auto& contents) {
                   run.trains_per_file, run.builders, run.storage, run.redundancy,
                   run.conversion.adu_per_photon, run.conversion.common_mode, contents.constants_crc,
                   contents.trains, run.detector_name, contents.unlisted, contents.segment,
-                  run.source);
+                  run.source, contents.stretches);
 }
 
 // Manifests of format 1 had a zero before the index.
@@ -127,6 +129,20 @@ FileContents Seal::described() const {
   return described;
 }
 
+std::vector<PieceStretch> Seal::stretches() const {
+  return stretches_in(key, entries, described());
+}
+
+std::vector<TrainId> Seal::trains_with_frames() const {
+  std::vector<TrainId> trains;
+  for (const PieceStretch& stretch : stretches()) {
+    for (std::uint32_t at = 0; at < stretch.trains.count; ++at) {
+      trains.push_back(stretch.train_at(stretch.trains.offset + at));
+    }
+  }
+  return trains;
+}
+
 std::string Seal::visible_name() const {
   const FileContents file = described();
   return trainline::visible_name(key, processing.value(), file.settings.detector_name,
@@ -153,9 +169,7 @@ Seal write_seal(DiskFile& file, FileKey key, const Log& log,
   for (const auto& [piece, record] : log.records) seal.entries.push_back(record.entry());
   Hdf5Overlay hdf5;
   if (contents) {
-    Log listed = log;
-    for (const PieceKey& piece : contents->unlisted) listed.drop(piece);
-    hdf5 = describe_as_exdf(key, listed, seal.log_end, *contents, marks);
+    hdf5 = describe_as_exdf(key, log, stretches_in(key, seal.entries, *contents), seal.log_end, *contents, marks);
     seal.processing = contents->settings.processing;
     // Arrays of varying length leave ten times their metadata in this thread's heap.
     if (is_track(key.range.run) && hdf5.metadata.size() > kMetadataWorthATrim) ::malloc_trim(0);

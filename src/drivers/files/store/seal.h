@@ -28,12 +28,14 @@ struct Seal {
   std::uint32_t checksum = 0;            // Of the index as it is stored. Manifests list it.
 
   [[nodiscard]] Log log() const;
-  // The next three are of an HDF5 file. It keeps only some of the run's settings.
+  // The others are of an HDF5 file. It keeps only some of the run's settings.
   [[nodiscard]] FileContents described() const;
   [[nodiscard]] std::string visible_name() const;
   // Also those that lack its module.
   [[nodiscard]] std::vector<TrainId> trains() const { return described().trains; }
-  [[nodiscard]] std::vector<PieceKey> unlisted() const { return described().unlisted; }
+  // These two include the frames that are out of step.
+  [[nodiscard]] std::vector<PieceStretch> stretches() const;
+  [[nodiscard]] std::vector<TrainId> trains_with_frames() const;
   bool operator==(const Seal&) const = default;
 };
 

@@ -14,14 +14,15 @@ constexpr std::size_t kFramesPerTask = 16;
 constexpr std::size_t kPixelsWorthAThread = 256 << 10;
 
 // Nothing unless the piece has them all.
-std::optional<std::vector<Chunk>> chunks_at(const Bytes& piece,
+std::optional<std::vector<Chunk>> chunks_at(const Bytes& piece, std::uint32_t offset,
                                             std::span<const std::uint32_t> positions) {
   const std::optional<PieceIndex> index = read_piece_index(piece.span(), piece.size());
   if (!index) return std::nullopt;
+  const auto own = std::ranges::equal_range(index->chunks, offset, {}, &Chunk::train);
   std::vector<Chunk> chunks;
   for (const std::uint32_t position : positions) {
-    const auto found = std::ranges::lower_bound(index->chunks, position, {}, &Chunk::position);
-    if (found == index->chunks.end() || found->position != position) return std::nullopt;
+    const auto found = std::ranges::lower_bound(own, position, {}, &Chunk::position);
+    if (found == own.end() || found->position != position) return std::nullopt;
     chunks.push_back(*found);
   }
   return chunks;
@@ -56,7 +57,7 @@ void decode_train(const TrainPieces& train, std::span<Pixel> out, unsigned threa
         }
         continue;
       }
-      const auto chunks = chunks_at(*piece, train.positions.subspan(first, count));
+      const auto chunks = chunks_at(*piece, train.offsets.empty() ? 0 : train.offsets[slot], train.positions.subspan(first, count));
       if (!chunks) throw DamagedPiece(slot);
       const auto take = [&](std::size_t at, Planes planes) {
         put(slot, (*chunks)[at], planes, place(at));

@@ -18,6 +18,7 @@ struct TrainPieces {
   // May block, and is called from several threads. It gives an empty piece for a module that the
   // train lacks, and nothing for a damaged one.
   std::function<std::optional<Bytes>(std::size_t slot)> piece;
+  std::span<const std::uint32_t> offsets;  // Chunk::train of its frames, by slot. None means 0.
 };
 
 struct DamagedPiece : std::runtime_error {
