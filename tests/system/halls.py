@@ -36,6 +36,7 @@ PROFILES |= {f"{name}-udp": replace(it, emulated=True) for name, it in PROFILES.
 PROFILES |= {f"{name}-shared": replace(it, shares_memory=True) for name, it in PROFILES.items()}
 # One-image trains, of which a short fault opens thousands.
 PROFILES["khz"] = Profile(HallSpec(Shape(4, 1, 32, 64), 4, 4, rate_hz=2000), False)
+PROFILES["blocks"] = Profile(replace(PROFILES["khz"].spec, block_trains=64), False)
 
 
 class Rig:

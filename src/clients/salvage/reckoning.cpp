@@ -11,6 +11,7 @@
 #include "processing/parity/parity.h"
 #include "protocol/storage_pace.h"
 #include "catalog/ledger_row.h"
+#include "catalog/saved_trains.h"
 
 namespace trainline {
 namespace {
@@ -162,7 +163,7 @@ class LedgerMaker {
     }
     const auto [place, is_new] = places_.try_emplace({entry.verdict, detail}, chosen_.size());
     if (is_new) {
-      chosen_.push_back({*entry.verdict, std::vector<bool>(std::max(entry.verdict->block.count, 1U))});
+      chosen_.push_back({*entry.verdict, std::vector<bool>(entry.verdict->trains())});
       if (!detail.empty()) {
         chosen_.back().verdict.detail = detail;
         for (BlockGap& gap : chosen_.back().verdict.block.gaps) gap.detail = detail;
@@ -174,12 +175,7 @@ class LedgerMaker {
   LedgerBlock finish() {
     LedgerBlock ledger;
     for (auto& [verdict, counts] : chosen_) {
-      verdict.trimmed.clear();
-      for (std::uint32_t offset = 0; offset < counts.size(); ++offset) {
-        if (counts[offset]) continue;
-        if (offset == 0 || counts[offset - 1]) verdict.trimmed.push_back({offset, 0});
-        ++verdict.trimmed.back().count;
-      }
+      count_only_for(verdict, counts);
       ledger.push_back(std::move(verdict));
     }
     return ledger;

@@ -17,7 +17,6 @@
 #include "salvage/folder_host.h"
 #include "salvage/reckoning.h"
 #include "salvage/run_from_files.h"
-#include "catalog/ledger_row.h"
 
 namespace trainline {
 namespace {
@@ -230,7 +229,7 @@ class RunSalvage {
       return;
     }
     for (const Verdict& verdict : reckoning.verdicts) {
-      run_.verdicts[rows_of(verdict, run_.step()).front().train] = verdict;
+      run_.verdicts[verdict.train + verdict.live().front().offset * run_.step()] = verdict;
     }
     for (Readings& readings : reckoning.readings)
       std::swap(run_.readings[readings.first], readings);

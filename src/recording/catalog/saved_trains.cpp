@@ -6,8 +6,6 @@
 namespace trainline {
 namespace {
 
-std::uint32_t trains_in(const Verdict& verdict) { return std::max(verdict.block.count, 1U); }
-
 template <class T>
 std::span<T> part_of(std::vector<T>& by_offset, BlockSpan trains) {
   const std::size_t first = std::min<std::size_t>(trains.offset, by_offset.size());
@@ -43,23 +41,23 @@ std::uint64_t count_saved_trains(const LedgerBlock& verdicts) {
   return count;
 }
 
-BlockTrain train_in(const Verdict& verdict, std::size_t offset) {
-  if (verdict.block.count == 0) return {verdict.frames, verdict.triggered_at, verdict.time_quality};
-  return offset < verdict.block.trains.size() ? verdict.block.trains[offset] : BlockTrain{};
+void count_only_for(Verdict& verdict, const std::vector<bool>& by_offset) {
+  verdict.trimmed.clear();
+  for (std::uint32_t offset = 0; offset < by_offset.size(); ++offset) {
+    if (by_offset[offset]) continue;
+    if (offset == 0 || by_offset[offset - 1]) verdict.trimmed.push_back({offset, 0});
+    ++verdict.trimmed.back().count;
+  }
 }
 
 bool narrow(Verdict& verdict, TrainId first, TrainId last, std::uint64_t step) {
-  const std::uint32_t count = trains_in(verdict);
-  const TrainId its_last = verdict.train + (count - 1) * step;
-  if (last < verdict.train || first > its_last) return false;
-  if (first > verdict.train) {
-    const auto before = static_cast<std::uint32_t>((first - verdict.train + step - 1) / step);
-    verdict.trimmed.push_back({0, before});
+  std::vector<bool> counts(verdict.trains());
+  for (std::uint32_t offset = 0; offset < counts.size(); ++offset) {
+    const TrainId train = verdict.train + offset * step;
+    counts[offset] = first <= train && train <= last && verdict.counts_for(offset);
   }
-  if (last < its_last) {
-    const auto end = static_cast<std::uint32_t>((last - verdict.train) / step + 1);
-    verdict.trimmed.push_back({end, count - end});
-  }
+  if (std::ranges::count(counts, true) == 0) return false;
+  count_only_for(verdict, counts);
   return !saved_trains(verdict, step).empty();
 }
 
@@ -67,7 +65,7 @@ std::vector<PieceStretch> stretches_of(const Verdict& verdict, unsigned module,
                                        std::uint64_t step) {
   if (!verdict.saved() || !verdict.present().contains(module)) return {};
   enum class Frames : std::uint8_t { none, good, out_of_step };
-  std::vector frames(trains_in(verdict),
+  std::vector frames(verdict.trains(),
                      verdict.out_of_step.contains(module) ? Frames::out_of_step : Frames::good);
   for (const BlockGap& gap : verdict.block.gaps) {
     if (!gap.modules.contains(module)) continue;

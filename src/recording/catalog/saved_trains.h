@@ -13,9 +13,8 @@ namespace trainline {
 std::vector<TrainId> saved_trains(const Verdict& verdict, std::uint64_t step);
 std::uint64_t count_saved_trains(const LedgerBlock& verdicts);
 
-// What the verdict says of the train at this offset, be it of a block or of a single train.
-BlockTrain train_in(const Verdict& verdict, std::size_t offset);
-
+// Replaces its trimming.
+void count_only_for(Verdict& verdict, const std::vector<bool>& by_offset);
 // Makes it count only for trains from `first` to `last`. False if it then saves none.
 bool narrow(Verdict& verdict, TrainId first, TrainId last, std::uint64_t step);
 

@@ -16,7 +16,7 @@ void list_train(const Verdict& verdict, FileKey file, FileContents& contents) {
     const bool is_next = contents.trains.empty() || contents.trains.back() < train;
     contents.trains.insert(
         is_next ? contents.trains.end() : std::ranges::upper_bound(contents.trains, train), train);
-    const BlockTrain own = train_in(verdict, (train - verdict.train) / step);
+    const BlockTrain own = verdict.at((train - verdict.train) / step);
     if (own.time_quality == TimeQuality::scheduled) continue;
     contents.times.emplace_hint(contents.times.end(), train, own.triggered_at);
   }

@@ -88,7 +88,7 @@ bool LedgerFeed::deliver(const Backlog& backlog) {
 void LedgerFeed::deliver(LedgerRows rows) {
   LedgerRows fresh;
   for (LedgerRow& row : rows) {
-    if (session_.run(run_).contains(row.train) && is_new(row.train)) fresh.push_back(std::move(row));
+    if (is_new(row.train)) fresh.push_back(std::move(row));
   }
   if (!fresh.empty()) sink_(session_.run(run_).settings, fresh);
 }

@@ -26,10 +26,6 @@ bool is_measured(const LedgerRow& entry) {
          !(entry.present() - entry.result->missing).empty();
 }
 
-const Tuning& tuning_of(const Run& run, const LedgerRow& row) {
-  return run.tuning_of({.train = row.train, .outcome = row.outcome, .attempt = row.attempt});
-}
-
 bool has_frame_results(const Run& run) {
   return run.settings.ledger_format >= kFormatWithFrameResults;
 }
@@ -99,7 +95,7 @@ void write_frame_results(hid_t results, const Run& run, const LedgerRows& rows) 
   write_frames(group, "hit", run, rows, std::uint8_t{0}, [&](const LedgerRow& it) {
     const std::size_t pixels =
         (settings.shape.modules - it.result->missing.size()) * settings.shape.frame_pixels();
-    const Tuning& tuning = tuning_of(run, it);
+    const Tuning& tuning = run.tuning_of(it);
     const FrameResults& found = it.result->by_frame;
     std::vector<std::uint8_t> hits(found.lit.size());
     for (unsigned at = 0; at < hits.size(); ++at) {
@@ -119,7 +115,7 @@ void write_regions(hid_t group, const Run& run, const LedgerRows& rows, TableFor
     std::vector<std::uint32_t> bounds;
   };
   for (const LedgerRow& entry : rows) {
-    for (const Region& region : tuning_of(run, entry).regions) form.regions.insert(region.name);
+    for (const Region& region : run.tuning_of(entry).regions) form.regions.insert(region.name);
   }
   std::map<std::string, Columns> regions;
   for (const std::string& name : form.regions) {
@@ -128,7 +124,7 @@ void write_regions(hid_t group, const Run& run, const LedgerRows& rows, TableFor
   }
   for (std::size_t row = 0; row < rows.size(); ++row) {
     const std::optional<TrainResult>& result = rows[row].result;
-    const Tuning& tuning = tuning_of(run, rows[row]);
+    const Tuning& tuning = run.tuning_of(rows[row]);
     for (std::size_t i = 0; i < tuning.regions.size(); ++i) {
       const Region& it = tuning.regions[i];
       auto& [intensity, bounds] = regions[it.name];
@@ -144,7 +140,7 @@ void write_regions(hid_t group, const Run& run, const LedgerRows& rows, TableFor
     if (!has_frame_results(run)) continue;
     write_frames(region, "frames", run, rows, static_cast<float>(kUnknown),
                  [&, &wanted = name](const LedgerRow& it) {
-                   const std::vector<Region>& all = tuning_of(run, it).regions;
+                   const std::vector<Region>& all = run.tuning_of(it).regions;
                    const std::size_t index =
                        std::ranges::find(all, wanted, &Region::name) - all.begin();
                    const std::vector<std::vector<float>>& found = it.result->by_frame.regions;
@@ -155,7 +151,7 @@ void write_regions(hid_t group, const Run& run, const LedgerRows& rows, TableFor
 
 // After an outage, hits may have been chosen by a tuning that the catalog has lost.
 Tuning stated_tuning(const Run& run, const LedgerRow& entry) {
-  const Tuning& known = tuning_of(run, entry);
+  const Tuning& known = run.tuning_of(entry);
   const bool is_forgotten = entry.saved() && run.settings.keep != Keep::all &&
                             entry.train <= run.in_doubt_through &&
                             !was_made_with(entry.attempt, known);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 #include <stdexcept>
+#include <map>
+#include <string>
 
 #include "processing/calibration/constants.h"
 #include "processing/calibration/thresholds.h"
@@ -85,14 +87,14 @@ void Calibrator::mark_masked(const Chunk& chunk, std::span<std::uint16_t> counts
   }
 }
 
-Bytes Calibrator::originals(const Bytes& piece, const PieceIndex& index,
+Bytes Calibrator::originals(const Bytes& piece, std::span<const Chunk> chunks,
                             std::span<const std::uint16_t> positions) const {
   if (positions.empty()) return {};
   Shape few = shape_;
   few.frames = positions.size();
   PieceWriter writer(few, {}, 0);
   ChunkDecoder decoder;
-  for (const Chunk& chunk : index.chunks) {
+  for (const Chunk& chunk : chunks) {
     if (std::ranges::count(positions, chunk.position) == 0) continue;
     const auto add = [&](std::size_t, Planes planes) {
       writer.add_frame(std::as_bytes(restore(planes, chunk.row())));
@@ -109,17 +111,14 @@ Bytes Calibrator::count_photons(const Bytes& piece) const {
   const std::optional<PieceIndex> index = read_piece_index(piece.span(), piece.size());
   if (!index) throw std::runtime_error("a piece has no valid index");
   const std::size_t pixels = shape_.frame_pixels();
-  Pulses pulses;
-  for (const Chunk& chunk : index->chunks) {
-    if (chunk.pulse) pulses.resize(chunk.position + 1, *chunk.pulse);
-  }
-  PieceWriter writer(shape_.as_stored(Processing::photons), {}, 0, std::move(pulses));
-  writer.record_constants(index->constants_crc);
+  PieceIndex counted = *index;
+  std::string made;
+  ChunkEncoder encoder;
   ChunkDecoder decoder;
   std::vector<std::uint16_t> counts(kFramesAtOnce * pixels);
+  std::vector<std::byte> packed(max_chunk_bytes(pixels) + ChunkEncoder::slack_bytes(pixels));
   const auto frame = [&](std::size_t at) { return std::span(counts).subspan(at * pixels, pixels); };
-  std::vector<std::uint32_t> positions;
-  for (std::span rest(index->chunks); !rest.empty();) {
+  for (std::span rest(counted.chunks); !rest.empty();) {
     const auto chunks = rest.first(std::min(kFramesAtOnce, rest.size()));
     rest = rest.subspan(chunks.size());
     const auto count = [&](std::size_t at, Planes planes) {
@@ -131,21 +130,19 @@ Bytes Calibrator::count_photons(const Bytes& piece) const {
       throw std::runtime_error("a frame cannot be decoded");
     }
     for (std::size_t at = 0; at < chunks.size(); ++at) {
-      // A writer takes every position. Those that the run did not keep are dropped below.
-      while (writer.frames() <= chunks[at].position) writer.add_frame(std::as_bytes(frame(at)));
-      if (const auto cell = chunks[at].named_cell) writer.name_cell(*cell);
-      writer.name_mode(chunks[at].mode);
-      positions.push_back(chunks[at].position);
+      chunks[at].offset = made.size();
+      chunks[at].size = encoder.encode(std::as_bytes(frame(at)), {}, packed);
+      made.append(reinterpret_cast<const char*>(packed.data()), chunks[at].size);
     }
   }
-  writer.finish();
-  if (const std::optional<Annex> annex = read_annex(piece, *index)) {
-    const Bytes raw = originals(piece, *index, annex->notes.audited);
-    writer.keep_only(positions, make_annex(annex->notes, raw));
-  } else if (positions.size() != writer.frames()) {
-    writer.keep_only(positions);
+  std::map<std::uint32_t, std::string> annexes;
+  for (const auto& [train, annex] : read_annexes(piece, *index).value_or(std::map<std::uint32_t, Annex>{})) {
+    const auto own = std::ranges::equal_range(index->chunks, train, {}, &Chunk::train);
+    annexes[train] = make_annex(annex.notes, originals(piece, own, annex.notes.audited));
   }
-  return Bytes::copy_of(writer.bytes().span());  // The writer's buffer is many times larger.
+  const std::string annex = join_annexes(annexes);
+  counted.annex_bytes = annex.size();
+  return Bytes::copy_of(made.append(annex).append(encode_index(counted).text()));
 }
 
 }  // namespace trainline

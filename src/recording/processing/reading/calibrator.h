@@ -32,7 +32,7 @@ class Calibrator {
 
  private:
   // A piece of the frames at these positions, as they were read out.
-  [[nodiscard]] Bytes originals(const Bytes& piece, const PieceIndex& index,
+  [[nodiscard]] Bytes originals(const Bytes& piece, std::span<const Chunk> chunks,
                                 std::span<const std::uint16_t> positions) const;
   // As the detector gave it, unless photons were stored. Good until this thread's next call.
   [[nodiscard]] std::span<const std::uint16_t> restore(Planes frame, unsigned row) const;
