@@ -54,7 +54,7 @@ def test_a_run_that_ends_within_a_block_is_read_by_every_tool(rig, tmp_path):
     opens_right(hall, run, run.fetch(tmp_path / "all"), range(run.first, run.last + 1))
 
     first, last = run.first + 3, run.first + 69
-    hall.cli("fetch", run.run, tmp_path / "some", "--trains", f"{first}-{last}").ok()
+    hall.cli("fetch", run.run, tmp_path / "some", "--trains", f"{first}:{last}").ok()
     opens_right(hall, run, tmp_path / "some", range(first, last + 1))
 
     hall.cli("export", run.run, tmp_path / "exported").ok()
@@ -101,16 +101,16 @@ def test_a_lost_packet_costs_one_module_of_one_train(rig, tmp_path):
 @pytest.mark.parametrize("keep", ["all", "hits"])
 def test_streams_and_counted_photons_agree_with_the_stored_run(rig, tmp_path, keep):
     hall = science.start(rig, dark=True, **SIZES)
-    with trainline.connect(hall.cli.config) as client, client.stream(max_lag=60) as stream:
-        run = science.record(hall, 100, "--keep", keep, "--also-keep", 10 * (keep != "all"))
+    with trainline.connect(hall.cli.config).stream(max_lag=60) as stream:
+        run = science.record(hall, 100, "--keep", keep, *["--also-keep", 10] * (keep != "all"))
         streamed = sorted((stream.poll(60) for _ in range(100)), key=lambda it: it.id)
     hall.cli("fetch", run["run"], tmp_path / "run").ok()
     hall.cli("fetch", run["run"], tmp_path / "counts", "--as", "photons").ok()
     stored, counts = (trainline.open_run(tmp_path / name) for name in ("run", "counts"))
     assert tuple(it.id for it in streamed) == stored.trains == counts.trains
-    assert any(it.frames.size for it in streamed)
+    assert any(it.data.size for it in streamed)
     for train in streamed:
         photons = stored.frames(train.id, calibrated=True)
-        assert np.array_equal(train.frames, photons, equal_nan=True)
+        assert np.array_equal(train.data, photons, equal_nan=True)
         counted = counts.frames(train.id, calibrated=True)
         assert np.allclose(counted, np.maximum(photons, 0), atol=1, equal_nan=True)

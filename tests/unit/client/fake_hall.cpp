@@ -1,16 +1,19 @@
 #include "fake_hall.h"
 
+#include <algorithm>
+#include <string>
+
 #include "processing/parity/parity.h"
 #include "processing/piece.h"
 #include "protocol/transfer/bundle.h"
 
 namespace trainline {
 
-FakeHall::FakeHall(unsigned trains) : disks(3) {
+FakeHall::FakeHall(unsigned trains, unsigned block_trains) : disks(3) {
   config.hall.control = 1;
   config.hall.storage = disks.size();
   const RunSettings settings{
-      .shape = {4, 2, 3, 5}, .trains_per_file = 4, .builders = 1, .storage = config.hall.storage};
+      .shape = {4, 2, 3, 5}, .trains_per_file = 4 * std::max(block_trains, 1U), .builders = 1, .storage = config.hall.storage, .block_trains = block_trains};
   append(StartRun{1, settings, kFirst, kFirst + (trains - 1)});
 }
 
@@ -21,30 +24,42 @@ void FakeHall::append(Command command) {
   if (subscribed_ && !control_silent) reply(control_node(0), entry);
 }
 
-void FakeHall::save(unsigned n) {
+void FakeHall::save(unsigned n) { save_block(n, 0); }
+
+void FakeHall::save_block(unsigned n, unsigned count, const std::vector<BlockGap>& gaps) {
   const Run& run = *catalog.find(kRun);
   const Shape& shape = run.settings.shape;
   Verdict verdict{.train = kFirst + n,
-                  .outcome = Outcome::complete,
+                  .outcome = gaps.empty() ? Outcome::complete : Outcome::partial,
                   .attempt = AttemptId{random()},
-                  .frames = shape.frames,
-                  .decided_at = wall() + 1ns * catalog.index()};
+                  .frames = shape.frames * std::max(count, 1U),
+                  .decided_at = wall() + 1ns * catalog.index(),
+.block = {count, std::vector<BlockTrain>(count, {shape.frames}), gaps}};
   std::vector<Bytes> pieces;
   for (unsigned module = 0; module < shape.modules; ++module) {
-    PieceWriter writer(shape, {}, 0);
-    const std::vector<std::uint16_t> pixels(shape.frame_pixels(), 100 * n + module);
-    for (unsigned i = 0; i < shape.frames; ++i) writer.add_frame(std::as_bytes(std::span(pixels)));
-    writer.finish();
-    verdict.pieces.push_back(digest_of(pieces.emplace_back(writer.bytes())));
+    std::string piece;
+    PieceIndex index;
+    for (unsigned offset = 0; offset < verdict.trains(); ++offset) {
+      const auto lacks = [&](const BlockGap& gap) {
+        return gap.trains.contains(offset) && gap.modules.contains(module) && gap.headers.empty();
+      };
+      if (std::ranges::any_of(gaps, lacks)) continue;
+      PieceWriter writer(shape, {}, 0);
+      const std::vector<std::uint16_t> pixels(shape.frame_pixels(), pixel_of(n + offset, module));
+      for (unsigned i = 0; i < shape.frames; ++i) writer.add_frame(std::as_bytes(std::span(pixels)));
+      for (const Chunk& chunk : writer.chunks()) index.chunks.emplace_back(chunk).train = offset;
+      piece += writer.bytes().text();
+    }
+    piece += encode_index(index).text();
+    verdict.pieces.push_back(digest_of(pieces.emplace_back(Bytes::copy_of(piece))));
   }
   const Layout layout = lay_out(run.settings, StorageSet::first(disks.size()), verdict.train);
   for (const auto& [part, node] : layout.parts(verdict.present())) {
     const bool parity = part.kind == Part::Kind::parity;
     const Bytes bytes =
         parity ? make_parity(pieces, std::vector<unsigned>{part.index})[0] : pieces[part.index];
-    const PieceKey key = verdict.key(run.range_of(verdict.train), part);
-    disks[node][key] = {
-        {key, digest_of(bytes), shape.frames, parity ? verdict.present() : ModuleSet{}}, bytes};
+    const PieceInfo info = verdict.info(run.range_of(verdict.train), part, digest_of(bytes));
+    disks[node][info.key] = {info, bytes};
   }
   append(Decide{kRun, verdict});
 }

@@ -17,12 +17,17 @@ class FakeHall : public Host {
   static constexpr RunId kRun{1};
   static constexpr TrainId kFirst{1000};
 
-  // Starts run 1: 4 modules on 3 storage nodes, 4 trains a file.
-  explicit FakeHall(unsigned trains);
+  // Starts run 1: 4 modules on 3 storage nodes, 4 trains or cells a file.
+  explicit FakeHall(unsigned trains, unsigned block_trains = 0);
 
   void append(Command command);
   // Stores train `kFirst + n` and gives it its verdict.
   void save(unsigned n);
+  // The same for `count` trains from there. A module's piece lacks those in its gaps, unless they
+  // are out of step.
+  void save_block(unsigned n, unsigned count, const std::vector<BlockGap>& gaps = {});
+  // Of all that module's pixels in that train.
+  static std::uint16_t pixel_of(unsigned n, unsigned module) { return 100 * n + module; }
   // Stores the ledger of a range that is wholly decided, and lets the catalog drop its verdicts.
   void archive(std::uint32_t range);
   void record_all();
