@@ -1,5 +1,6 @@
 """Reads the frames and arrays of a fetched run, with no hall."""
 
+import json
 import math
 import operator
 import os
@@ -9,6 +10,7 @@ from bisect import bisect_left
 from collections import deque
 from collections.abc import Callable, Iterable
 from functools import cached_property
+from itertools import chain
 from os import PathLike
 from pathlib import Path
 from typing import Any, TypeVar
@@ -18,6 +20,7 @@ from numpy.typing import NDArray
 
 from . import _core
 from .errors import Failed, Invalid
+from .records import Step
 
 _Result = TypeVar("_Result")
 _MOST_GAPS_NAMED = 10
@@ -40,8 +43,7 @@ class FetchedRun:
         number, processing, trains, modules, planes, rows, cols = self._reader.facts()
         self.number = number
         self.processing = processing
-        self.trains = tuple(trains)
-        """The IDs of the saved trains, rising."""
+        self._ranges = trains
         self.modules = tuple(modules)
         self._frame_shape = (rows, cols)
         self._stored_shape = (rows, cols) if planes == 1 else (planes, rows, cols)
@@ -50,7 +52,7 @@ class FetchedRun:
         """The further sources, each with the IDs of the trains that it has, rising."""
         for reader in self._reader.open_sources():
             name, _, held, is_whole, lacking = reader.facts()
-            self.sources[name] = tuple(held)
+            self.sources[name] = tuple(chain(*held))
             is_fetched = is_fetched and is_whole
             gaps += [it.replace("all modules", name, 1) for it in lacking]
         self.gaps = tuple(gaps)
@@ -76,11 +78,16 @@ class FetchedRun:
             )
 
     def __getstate__(self) -> dict[str, Any]:
-        local = ("_reader", "_source_readers", "_spare")
+        local = ("trains", "_reader", "_source_readers", "_spare")
         return {name: it for name, it in vars(self).items() if name not in local}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state, _spare=deque(maxlen=1))
+
+    @cached_property
+    def trains(self) -> tuple[int, ...]:
+        """The IDs of the saved trains, rising."""
+        return tuple(chain(*self._ranges))
 
     @cached_property
     def _reader(self) -> _core.RunReader:
@@ -91,7 +98,8 @@ class FetchedRun:
         found = (reader.standing()[0], number, processing, tuple(modules))
         if found != (self._identity, self.number, self.processing, self.modules):
             raise Failed(f"{self.folder} no longer holds the run that was opened")
-        if lost := set(self.trains).difference(trains):
+        missed = set(self._ranges).difference(trains)
+        if lost := set(chain(*missed)).difference(*set(trains).difference(self._ranges)):
             raise Failed(f"{self.folder} has lost trains {min(lost)} to {max(lost)}")
         return reader
 
@@ -129,6 +137,15 @@ class FetchedRun:
             return np.full((count, *out.shape[1:]), np.nan if calibrated else lacking, dtype)
 
         return self._ask(read)
+
+    @property
+    def metadata(self) -> dict[str, Any]:
+        """The run's free keys and their values."""
+        return dict(json.loads(self._ask(_core.RunReader.scan)[0]))
+
+    def steps(self) -> list[Step]:
+        """Those steps of the run's scan that have some of the folder's trains."""
+        return [Step(*it) for it in self._ask(_core.RunReader.scan)[1]]
 
     def arrays(self, source: str, train: int) -> dict[str, NDArray[Any]] | None:
         """What a further source handed in for one train, or None if the folder has nothing."""

@@ -6,11 +6,13 @@
 #include "catalog/run_folder_name.h"
 #include "client/error.h"
 #include "files/hdf5.h"
+#include "files/reading/fetched_scan.h"
 #include "files/reading/run_reader.h"
 #include "files/reading/source_reader.h"
 #include "python/array_specs.h"
 #include "python/bindings.h"
 #include "python/gil.h"
+#include "python/steps.h"
 
 namespace py = pybind11;
 
@@ -70,14 +72,21 @@ std::vector<std::unique_ptr<SourceReader>> open_sources(const RunReader& reader)
   });
 }
 
+// Its trains, as Python's ranges.
+py::list ranges_of(const ReadingIndex& index) {
+  const py::object range = py::module_::import("builtins").attr("range");
+  py::list ranges;
+  for (const TrainPlaces::Span& it : index.trains.spans()) {
+    ranges.append(range(raw(it.first), raw(it.last) + 1, it.step));
+  }
+  return ranges;
+}
+
 py::tuple source_facts(const SourceReader& reader) {
   const ReadingIndex& index = reader.index();
   const SourceSpec source = reader.source().value_or(
       SourceSpec{index.manifest ? index.manifest->source_name : track_tag(index.run)});
-  std::vector<std::uint64_t> trains;
-  trains.reserve(index.trains.size());
-  for (const auto& [train, files] : index.trains) trains.push_back(raw(train));
-  return py::make_tuple(source.name, array_specs(source), trains,
+  return py::make_tuple(source.name, array_specs(source), ranges_of(index),
                         index.manifest && index.manifest->complete, index.gaps);
 }
 
@@ -113,9 +122,7 @@ void bind_reader(py::module_& module) {
       .def("facts",
            [](const RunReader& reader) {
              const ReadingIndex& index = reader.index();
-             std::vector<std::uint64_t> trains;
-             for (const auto& [train, files] : index.trains) trains.push_back(raw(train));
-             return py::make_tuple(raw(index.run), processing_name(reader.processing()), trains,
+             return py::make_tuple(raw(index.run), processing_name(reader.processing()), ranges_of(index),
                                    index.modules.members(), reader.planes(), reader.rows(),
                                    reader.cols());
            })
@@ -134,6 +141,13 @@ void bind_reader(py::module_& module) {
       .def("frames_by_ledger",
            [](RunReader& reader, std::uint64_t train) {
              return unlocked([&] { return reader.frames_by_ledger(TrainId{train}); });
+           })
+      .def("scan",
+           [](const RunReader& reader) {
+             const FetchedScan scan = unlocked([&] {
+               return read_scan(reader.index().folder, reader.index().run, reader.processing());
+             });
+             return std::pair(scan.metadata, fields_of(scan.steps));
            })
       .def("open_sources", open_sources)
       .def("read", read);

@@ -2,17 +2,22 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "client/runs/run_facts.h"
 
 namespace trainline {
 namespace {
 
-constexpr std::size_t kReadAhead = 64;
+constexpr std::size_t kMostPagesAhead = 64;
+constexpr std::size_t kTrainsAhead = 1 << 16;
 
 }  // namespace
 
 std::optional<LedgerPage> LedgerPages::next() {
-  while (reads_.size() < kReadAhead && next_ + reads_.size() < end_) {
+  const std::size_t ahead = std::clamp<std::size_t>(
+      kTrainsAhead / session_.run(run_).settings.trains_per_file, 2, kMostPagesAhead);
+  while (reads_.size() < ahead && next_ + reads_.size() < end_) {
     const auto range = static_cast<std::uint32_t>(next_ + reads_.size());
     const auto read = [&session = session_, run = run_, range](auto done) {
       session.reader().ledger(session.run(run), range, std::move(done));

@@ -7,12 +7,16 @@
 #include <span>
 #include <string>
 #include <vector>
+#include <optional>
 
 #include "catalog/keys.h"
 #include "catalog/run_labels.h"
 #include "catalog/run_settings.h"
+#include "files/layout/slab.h"
 
 namespace trainline {
+
+inline constexpr const char* kMetadataName = "userMetadata";  // A run's free keys, as JSON.
 
 // The section for records of what was left out, which EXtra-data shows as `run.auxiliary`.
 inline constexpr const char* kReduction = "REDUCTION";
@@ -32,9 +36,10 @@ using TriggerTimes = std::map<TrainId, WallTime>;
 void create_view(hid_t group, const char* name, hid_t type, std::span<const hsize_t> extent,
                  hid_t properties);
 
-// Writes the groups METADATA and INDEX, which every EXDF file has.
+// Writes the groups METADATA and INDEX, which every EXDF file has. With a `slab`, these are only
+// some of its trains.
 void write_exdf_index(hid_t file, RangeKey sequence, const RunSettings& run,
                       const RunLabels& labels, const std::vector<std::uint64_t>& trains,
-                      const TriggerTimes& times, const std::vector<ExdfSource>& sources);
+                      const TriggerTimes& times, const std::vector<ExdfSource>& sources, std::optional<Slab> slab = std::nullopt);
 
 }  // namespace trainline

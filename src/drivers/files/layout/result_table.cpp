@@ -13,7 +13,6 @@ namespace trainline {
 namespace {
 
 using hdf5::create_group;
-using hdf5::write_array;
 
 constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
 constexpr unsigned kFormatWithFrameResults = 4;
@@ -31,15 +30,15 @@ bool has_frame_results(const Run& run) {
 }
 
 template <class Pick>
-void write_column(hid_t group, const char* name, const LedgerRows& rows, Pick pick) {
+void write_column(hid_t group, const char* name, const LedgerRows& rows, Slab slab, Pick pick) {
   std::vector<std::invoke_result_t<Pick, const LedgerRow&>> column;
   std::ranges::transform(rows, std::back_inserter(column), pick);
-  write_array(group, name, column);
+  slab.write(group, name, column);
 }
 
 // (trains, frames). `pick` gives a measured train's row, or nothing.
 template <class T, class Pick>
-void write_frames(hid_t group, const char* name, const Run& run, const LedgerRows& rows,
+void write_frames(hid_t group, const char* name, const Run& run, const LedgerRows& rows, Slab slab,
                   T unknown, Pick pick) {
   const std::size_t frames = run.settings.frames();
   std::vector<T> table(rows.size() * frames, unknown);
@@ -48,23 +47,23 @@ void write_frames(hid_t group, const char* name, const Run& run, const LedgerRow
     const std::vector<T> values = pick(rows[row]);
     if (values.size() == frames) std::ranges::copy(values, &table[row * frames]);
   }
-  hdf5::write_shaped(group, name, table, {rows.size(), frames});
+  slab.write(group, name, table, frames);
 }
 
-void write_decisions(hid_t group, const Run& run, const LedgerRows& rows) {
+void write_decisions(hid_t group, const Run& run, const LedgerRows& rows, Slab slab) {
   if (run.settings.keep == Keep::all || run.settings.ledger_format < kFormatWithReasons) return;
-  write_frames(group, "reason", run, rows, raw(FrameReason::unknown), [](const LedgerRow& it) {
+  write_frames(group, "reason", run, rows, slab, raw(FrameReason::unknown), [](const LedgerRow& it) {
     std::vector<std::uint8_t> codes;
     for (const FrameReason reason : it.result->by_frame.reasons) codes.push_back(raw(reason));
     return codes;
   });
   name_frame_reasons(group);
   if (run.settings.keep != Keep::spots) return;
-  write_frames(group, "spots", run, rows, std::uint16_t{UINT16_MAX},
+  write_frames(group, "spots", run, rows, slab, std::uint16_t{UINT16_MAX},
                [](const LedgerRow& it) { return it.result->by_frame.spots; });
 }
 
-void write_frame_results(hid_t results, const Run& run, const LedgerRows& rows) {
+void write_frame_results(hid_t results, const Run& run, const LedgerRows& rows, Slab slab) {
   if (!has_frame_results(run)) return;
   const RunSettings& settings = run.settings;
   const hdf5::Handle group = create_group(results, "frames");
@@ -72,12 +71,12 @@ void write_frame_results(hid_t results, const Run& run, const LedgerRows& rows) 
   for (std::size_t i = 0; i < ids.size(); ++i) {
     ids[i] = pulse_at(settings.pulses, i % settings.frames()).id;
   }
-  hdf5::write_shaped(group, "pulseId", ids, {rows.size(), settings.frames()});
-  write_frames(group, "litPixels", run, rows, 0U,
+  slab.write(group, "pulseId", ids, settings.frames());
+  write_frames(group, "litPixels", run, rows, slab, 0U,
                [](const LedgerRow& it) { return it.result->by_frame.lit; });
-  write_frames(group, "intensity", run, rows, static_cast<float>(kUnknown),
+  write_frames(group, "intensity", run, rows, slab, static_cast<float>(kUnknown),
                [](const LedgerRow& it) { return it.result->by_frame.intensity; });
-  write_frames(group, "known", run, rows, std::uint8_t{0}, [&](const LedgerRow& it) {
+  write_frames(group, "known", run, rows, slab, std::uint8_t{0}, [&](const LedgerRow& it) {
     std::vector<std::uint8_t> known(settings.frames());
     for (unsigned at = 0; at < known.size(); ++at)
       known[at] = it.result->by_frame.is_measured(at) ? 1 : 0;
@@ -85,14 +84,14 @@ void write_frame_results(hid_t results, const Run& run, const LedgerRows& rows) 
   });
   if (settings.applied_conversion().common_mode &&
       settings.ledger_format >= kFormatWithDoubtfulChips) {
-    write_frames(group, "doubtfulChips", run, rows, std::uint16_t{UINT16_MAX},
+    write_frames(group, "doubtfulChips", run, rows, slab, std::uint16_t{UINT16_MAX},
                  [&](const LedgerRow& it) {
                    std::vector<std::uint16_t> chips = it.result->by_frame.doubtful_chips;
                    chips.resize(settings.frames());
                    return chips;
                  });
   }
-  write_frames(group, "hit", run, rows, std::uint8_t{0}, [&](const LedgerRow& it) {
+  write_frames(group, "hit", run, rows, slab, std::uint8_t{0}, [&](const LedgerRow& it) {
     const std::size_t pixels =
         (settings.shape.modules - it.result->missing.size()) * settings.shape.frame_pixels();
     const Tuning& tuning = run.tuning_of(it);
@@ -105,18 +104,15 @@ void write_frame_results(hid_t results, const Run& run, const LedgerRows& rows) 
     }
     return hits;
   });
-  write_decisions(group, run, rows);
+  write_decisions(group, run, rows, slab);
 }
 
-void write_regions(hid_t group, const Run& run, const LedgerRows& rows, TableForm& form) {
+void write_regions(hid_t group, const Run& run, const LedgerRows& rows, Slab slab, const TableForm& form) {
   constexpr std::size_t kBounds = 5;
   struct Columns {
     std::vector<double> intensity;
     std::vector<std::uint32_t> bounds;
   };
-  for (const LedgerRow& entry : rows) {
-    for (const Region& region : run.tuning_of(entry).regions) form.regions.insert(region.name);
-  }
   std::map<std::string, Columns> regions;
   for (const std::string& name : form.regions) {
     regions[name].intensity.resize(rows.size(), kUnknown);
@@ -135,10 +131,10 @@ void write_regions(hid_t group, const Run& run, const LedgerRows& rows, TableFor
   }
   for (const auto& [name, columns] : regions) {
     const hdf5::Handle region = create_group(group, "regions/" + name);
-    write_array(region, "intensity", columns.intensity);
-    hdf5::write_shaped(region, "bounds", columns.bounds, {rows.size(), kBounds});
+    slab.write(region, "intensity", columns.intensity);
+    slab.write(region, "bounds", columns.bounds, kBounds);
     if (!has_frame_results(run)) continue;
-    write_frames(region, "frames", run, rows, static_cast<float>(kUnknown),
+    write_frames(region, "frames", run, rows, slab, static_cast<float>(kUnknown),
                  [&, &wanted = name](const LedgerRow& it) {
                    const std::vector<Region>& all = run.tuning_of(it).regions;
                    const std::size_t index =
@@ -162,32 +158,29 @@ Tuning stated_tuning(const Run& run, const LedgerRow& entry) {
           .spots = {0, 0, kUnknown, kUnknown}};
 }
 
-void write_stages(hid_t group, const LedgerRows& rows, TableForm& form) {
+void write_stages(hid_t group, const LedgerRows& rows, Slab slab, const TableForm& form) {
   std::map<std::string, std::map<std::size_t, const StageResult*>> stages;  // By name and row.
   for (std::size_t row = 0; row < rows.size(); ++row) {
     if (!rows[row].result) continue;
     for (const StageResult& stage : rows[row].result->stages) stages[stage.name][row] = &stage;
   }
-  for (const auto& [name, width] : form.stage_widths) stages.try_emplace(name);
-  for (const auto& [name, results] : stages) {
-    std::size_t& width = form.stage_widths.try_emplace(name, 1).first->second;
-    for (const auto& [row, stage] : results) width = std::max(width, stage->values.size());
+  for (const auto& [name, width] : form.stage_widths) {
     std::vector<float> values(rows.size() * width, static_cast<float>(kUnknown));
     std::vector<std::string> states(rows.size(),
                                     std::string(stage_state_name(StageResult::State::skipped)));
-    for (const auto& [row, stage] : results) {
+    for (const auto& [row, stage] : stages[name]) {
       std::ranges::copy(stage->values, &values[row * width]);
       states[row] = stage_state_name(stage->state);
     }
     const hdf5::Handle stage = create_group(group, "stages/" + name);
-    hdf5::write_shaped(stage, "values", values, {rows.size(), width});
-    hdf5::write_text_column(stage, "state", states);
+    slab.write(stage, "values", values, width);
+    slab.write_texts(stage, "state", states);
   }
 }
 
 }  // namespace
 
-void write_missing_modules(hid_t group, const Run& run, const LedgerRows& rows,
+void write_missing_modules(hid_t group, const Run& run, const LedgerRows& rows, Slab slab,
                            const std::function<ModuleSet(const LedgerRow&)>& present) {
   const ModuleSet all = ModuleSet::first(run.settings.shape.modules);
   std::vector<std::uint64_t> words;
@@ -196,13 +189,24 @@ void write_missing_modules(hid_t group, const Run& run, const LedgerRows& rows,
     words.push_back(missing.low);
     if (all.high != 0) words.push_back(missing.high);
   }
-  if (all.high == 0) return write_array(group, "missingModules", words);
-  hdf5::write_shaped(group, "missingModules", words, {rows.size(), 2});
+  if (all.high == 0) return slab.write(group, "missingModules", words);
+  slab.write(group, "missingModules", words, 2);
 }
 
-void write_results(hid_t group, const Run& run, const LedgerRows& rows, TableForm& form) {
+void widen_for_results(TableForm& form, const Run& run, const LedgerRows& rows) {
+  for (const LedgerRow& row : rows) {
+    for (const Region& region : run.tuning_of(row).regions) form.regions.insert(region.name);
+    if (!row.result) continue;
+    for (const StageResult& stage : row.result->stages) {
+      std::size_t& width = form.stage_widths.try_emplace(stage.name, 1).first->second;
+      width = std::max(width, stage.values.size());
+    }
+  }
+}
+
+void write_results(hid_t group, const Run& run, const LedgerRows& rows, Slab slab, const TableForm& form) {
   const auto column = [&](const char* name, auto pick) {
-    write_column(group, name, rows, pick);
+    write_column(group, name, rows, slab, pick);
   };
   const auto measured = [&](const char* name, auto field, auto unknown) {
     column(name, [&](const LedgerRow& it) {
@@ -214,7 +218,7 @@ void write_results(hid_t group, const Run& run, const LedgerRows& rows, TableFor
   };
   column("trainId", [](const LedgerRow& it) { return raw(it.train); });
   column("known", [](const LedgerRow& it) -> std::uint8_t { return is_measured(it) ? 1 : 0; });
-  write_missing_modules(group, run, rows, [](const LedgerRow& it) {
+  write_missing_modules(group, run, rows, slab, [](const LedgerRow& it) {
     return is_measured(it) ? it.good() - it.result->missing : ModuleSet{};
   });
   measured(
@@ -235,9 +239,9 @@ void write_results(hid_t group, const Run& run, const LedgerRows& rows, TableFor
     for_spots("spotSigma", &SpotTuning::sigma);
     for_spots("spotDispersion", &SpotTuning::dispersion);
   }
-  write_frame_results(group, run, rows);
-  write_regions(group, run, rows, form);
-  write_stages(group, rows, form);
+  write_frame_results(group, run, rows, slab);
+  write_regions(group, run, rows, slab, form);
+  write_stages(group, rows, slab, form);
 }
 
 }  // namespace trainline

@@ -11,14 +11,15 @@
 
 #include "base/overloaded.h"
 #include "catalog/tracks.h"
-#include "catalog/trigger_time.h"
 #include "catalog/unverified.h"
 #include "files/hdf5.h"
 #include "files/layout/exdf_index.h"
 #include "files/layout/result_table.h"
+#include "files/layout/step_table.h"
 #include "files/names.h"
 #include "files/whole_file.h"
 #include "processing/calibration/constants.h"
+#include "files/layout/slab.h"
 
 namespace trainline {
 namespace {
@@ -51,42 +52,79 @@ std::vector<std::uint64_t> count_up(std::uint64_t from, std::size_t size, std::u
 }
 
 // Writes a file whose sources each have one entry for every train of the run.
+using WriteRows = std::function<void(hid_t file, const LedgerRows&, Slab, bool are_last)>;
 fs::path write_table(const fs::path& path, const Run& run, std::uint32_t sequence,
-                     const LedgerRows& rows, std::vector<ExdfSource> sources,
-                     const std::function<void(hid_t file)>& write_data) {
-  const std::size_t size = run.trains_before(*run.last + 1);
-  const std::vector<std::uint64_t> first = count_up(0, size);
-  const std::vector<std::uint64_t> count(size, 1);
-  for (ExdfSource& source : sources) std::tie(source.first, source.count) = std::tie(first, count);
-  TriggerTimes times;
-  for (const LedgerRow& entry : rows)
-    times[entry.train] = trigger_time(run.settings, entry);
+                     const LedgerSpill& ledger, std::vector<ExdfSource> sources,
+                     const WriteRows& write_rows) {
   return write_hdf5_file(path, [&](hid_t file) {
-    write_exdf_index(file, {run.id, sequence}, run.settings, run.settings.labels,
-                     count_up(raw(run.first), size, run.step()), times, sources);
-    write_data(file);
+    Slab slab{.total = run.trains_before(*run.last + 1)};
+    ledger.read(run, [&](const LedgerRows& rows, bool are_last) {
+      const std::size_t size = are_last ? slab.total - slab.first : rows.size();
+      const std::vector<std::uint64_t> first = count_up(slab.first, size);
+      const std::vector<std::uint64_t> count(size, 1);
+      for (ExdfSource& it : sources) std::tie(it.first, it.count) = std::tie(first, count);
+      TriggerTimes times;
+      for (const LedgerRow& row : rows) times[row.train] = trigger_time(run.settings, row);
+      write_exdf_index(file, {run.id, sequence}, run.settings, run.settings.labels,
+                       count_up(raw(run.train_number(slab.first)), size, run.step()), times,
+                       sources, slab);
+      write_rows(file, rows, slab, are_last);
+      slab.first += size;
+    });
   });
 }
 
-// A row for each fragment that is kept apart, with the header of its first frame.
-void write_out_of_step(hid_t file, const LedgerRows& rows) {
-  std::vector<std::uint64_t> trains, numbers;
-  std::vector<std::uint32_t> modules;
-  std::vector<std::int64_t> stamps;
-  for (const LedgerRow& entry : rows) {
-    for (const auto& [module, header] : entry.out_of_step) {
-      trains.push_back(raw(entry.train));
-      modules.push_back(module);
-      numbers.push_back(header.number);
-      stamps.push_back(header.stamp.value_or(-1ns).count());
+class OutOfStepTable {
+ public:
+  void add(const LedgerRows& rows) {
+    for (const LedgerRow& row : rows) {
+      for (const auto& [module, header] : row.out_of_step) {
+        trains_.push_back(raw(row.train));
+        modules_.push_back(module);
+        numbers_.push_back(header.number);
+        stamps_.push_back(header.stamp.value_or(-1ns).count());
+      }
     }
   }
-  if (trains.empty()) return;
-  const Handle group = create_group(file, "OUT_OF_STEP");
-  write_array(group, "trainId", trains);
-  write_array(group, "module", modules);
-  write_array(group, "frameNumber", numbers);
-  write_array(group, "timestamp", H5T_NATIVE_INT64, stamps.data(), stamps.size());
+
+  void write(hid_t file) const {
+    if (trains_.empty()) return;
+    const Handle group = create_group(file, "OUT_OF_STEP");
+    write_array(group, "trainId", trains_);
+    write_array(group, "module", modules_);
+    write_array(group, "frameNumber", numbers_);
+    write_array(group, "timestamp", H5T_NATIVE_INT64, stamps_.data(), stamps_.size());
+  }
+
+ private:
+  std::vector<std::uint64_t> trains_, numbers_;
+  std::vector<std::uint32_t> modules_;
+  std::vector<std::int64_t> stamps_;
+};
+
+void write_outcomes(hid_t group, const Run& run, const LedgerRows& rows, Slab slab) {
+  std::vector<std::uint64_t> trains, decided;
+  std::vector<std::uint32_t> frames;
+  std::vector<std::uint8_t> unverified;
+  std::vector<std::string> outcomes, reasons, qualities;
+  for (const LedgerRow& row : rows) {
+    trains.push_back(raw(row.train));
+    decided.push_back(nanoseconds(row.decided_at));
+    frames.push_back(row.frames);
+    unverified.push_back(is_unverified(run.settings, row) ? 1 : 0);
+    outcomes.emplace_back(is_track(run.id) ? outcome_in_track(row.saved()) : outcome_name(row));
+    qualities.emplace_back(name_of(row.time_quality));
+    reasons.emplace_back(explain(row));
+  }
+  slab.write(group, "trainId", trains);
+  if (!is_track(run.id)) write_missing_modules(group, run, rows, slab, &LedgerRow::good);
+  slab.write(group, "decidedAt", decided);
+  if (!is_track(run.id)) slab.write(group, "frames", frames);
+  slab.write_texts(group, "outcome", outcomes);
+  slab.write_texts(group, "reason", reasons);
+  if (is_track(run.id)) return;
+  slab.write_texts(group, "timeQuality", qualities);
+  if (has_unverified_trains(run.settings)) slab.write(group, "unverified", unverified);
 }
 
 // One property for each train: null where it is unknown.
@@ -246,7 +284,7 @@ void write_property(hid_t group, std::span<const Reading* const> column, const F
     return write_integers(group, "value", unconvertible_int64(), column);
   }
   if (form.needs_64_bits) return write_integers(group, "value", H5T_NATIVE_INT64, column);
-  form.is_text ? hdf5::write_text_column(group, "value", texts)
+  form.is_text ? Slab{.total = texts.size()}.write_texts(group, "value", texts)
                : write_numbers(group, column, form.width, arrays);
 }
 
@@ -288,7 +326,7 @@ std::string ledger_file_name(RangeKey sequence, Processing processing) {
 
 fs::path export_readings(const fs::path& folder, const Run& run,
                          const std::vector<Readings>& readings, const ArraySpill& arrays,
-                         std::uint32_t sequence, TableForm& form, const LedgerRows& rows) {
+                         std::uint32_t sequence, TableForm& form, const LedgerSpill& ledger) {
   std::map<std::string, std::map<std::string, std::vector<Stretch>>> devices;
   for (const Readings& part : readings) {
     for (const Series& series : part.series) {
@@ -299,7 +337,8 @@ fs::path export_readings(const fs::path& folder, const Run& run,
   std::vector<ExdfSource> sources;
   for (const auto& [device, properties] : form.devices) sources.push_back({"CONTROL", device});
   const fs::path path = folder / readings_file_name({run.id, sequence}, run.settings.processing);
-  return write_table(path, run, sequence, rows, sources, [&](hid_t file) {
+  return write_table(path, run, sequence, ledger, sources, [&](hid_t file, auto&, Slab, bool are_last) {
+    if (!are_last) return;
     for (auto& [device, properties] : form.devices) {
       for (auto& [property, forms] : properties) {
         write_measures(file, fmt::format("{}/{}", device, property), run, devices[device][property],
@@ -309,43 +348,31 @@ fs::path export_readings(const fs::path& folder, const Run& run,
   });
 }
 
-fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerRows& rows,
-                       std::uint32_t sequence, TableForm& form) {
-  std::vector<std::uint64_t> trains, decided;
-  std::vector<std::uint32_t> frames;
-  std::vector<std::uint8_t> unverified;
-  std::vector<std::string> outcomes, reasons, qualities;
-  for (const LedgerRow& entry : rows) {
-    trains.push_back(raw(entry.train));
-    decided.push_back(nanoseconds(entry.decided_at));
-    frames.push_back(entry.frames);
-    unverified.push_back(is_unverified(run.settings, entry) ? 1 : 0);
-    outcomes.emplace_back(is_track(run.id) ? outcome_in_track(entry.saved())
-                                           : outcome_name(entry));
-    qualities.emplace_back(name_of(entry.time_quality));
-    reasons.emplace_back(explain(entry));
-  }
+fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerSpill& ledger,
+                       std::uint32_t sequence, TableForm& form,
+                       const std::vector<ListedStep>& steps) {
   std::vector<ExdfSource> sources{{"INSTRUMENT", kLedgerSource}, {"INSTRUMENT", kResultsSource}};
   if (const auto& source = run.settings.source) {
     sources = {{"INSTRUMENT", fmt::format("HLS_DAQ/LEDGER_OF/{}/ledger", source->name)}};
   }
-  return write_table(
-      folder / ledger_file_name({run.id, sequence}, run.settings.processing), run, sequence,
-      rows, sources, [&](hid_t file) {
-        const Handle group = create_group(file, "INSTRUMENT/" + sources.front().name);
-        write_array(group, "trainId", trains);
-        if (!is_track(run.id)) write_missing_modules(group, run, rows, &LedgerRow::good);
-        write_array(group, "decidedAt", decided);
-        if (!is_track(run.id)) write_array(group, "frames", frames);
-        hdf5::write_text_column(group, "outcome", outcomes);
-        hdf5::write_text_column(group, "reason", reasons);
-        if (is_track(run.id)) return;
-        hdf5::write_text_column(group, "timeQuality", qualities);
-        if (has_unverified_trains(run.settings)) write_array(group, "unverified", unverified);
-        write_out_of_step(file, rows);
-        write_results(create_group(file, std::string("INSTRUMENT/") + kResultsSource), run,
-                      rows, form);
-      });
+  if (!is_track(run.id)) {
+    ledger.read(run, [&](const LedgerRows& rows, bool) { widen_for_results(form, run, rows); });
+  }
+  OutOfStepTable out_of_step;
+  const auto write_rows = [&](hid_t file, const LedgerRows& rows, Slab slab, bool are_last) {
+    const Handle group = create_group(file, "INSTRUMENT/" + sources.front().name);
+    write_outcomes(group, run, rows, slab);
+    if (is_track(run.id)) return;
+    out_of_step.add(rows);
+    if (are_last) {
+      out_of_step.write(file);
+      write_steps(file, steps);
+    }
+    write_results(create_group(file, std::string("INSTRUMENT/") + kResultsSource), run, rows, slab,
+                  form);
+  };
+  return write_table(folder / ledger_file_name({run.id, sequence}, run.settings.processing), run,
+                     sequence, ledger, sources, write_rows);
 }
 
 fs::path export_pixel_maps(const fs::path& folder, const RunSettings& settings,

@@ -8,6 +8,7 @@
 
 #include "files/folders/manifest.h"
 #include "files/store/seal.h"
+#include "files/reading/train_places.h"
 
 namespace trainline {
 
@@ -29,7 +30,7 @@ class ReadingIndex {
   RunId run{};
   ModuleSet modules;
   std::vector<Files> files;
-  std::map<TrainId, std::size_t> trains;  // Each one's place in `files`.
+  TrainPlaces trains;  // Each one's place in `files`.
   std::vector<std::string> gaps;          // Each names trains, and why they cannot be read.
 
  private:

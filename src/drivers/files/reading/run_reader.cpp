@@ -106,10 +106,10 @@ RunReader::Train RunReader::locate(TrainId train, std::span<const unsigned> modu
                                    bool with_out_of_step) {
   const std::string folder = index_.folder;
   const auto place = index_.trains.find(train);
-  if (place == index_.trains.end()) {
+  if (!place) {
     throw std::invalid_argument(fmt::format("{} has no train {}", folder, raw(train)));
   }
-  const ReadingIndex::Files& files = index_.files[place->second];
+  const ReadingIndex::Files& files = index_.files[*place];
   Train found{train};
   for (const unsigned module : modules) {
     if (!files.contains(module)) {
@@ -140,19 +140,19 @@ std::pair<std::uint32_t, std::vector<std::uint32_t>> RunReader::frames_by_ledger
 
 // A reader that has come from the train before will most likely want the same of the next.
 std::vector<PiecePlace> RunReader::likely_next(const Train& train) try {
-  const auto place = index_.trains.find(train.id);
   {
     const std::scoped_lock lock(mutex_);
     const std::optional<TrainId> before = std::exchange(last_read_, train.id);
-    if (place == index_.trains.begin() || std::prev(place)->first != before) return {};
+    if (!before || index_.trains.after(*before) != train.id) return {};
   }
-  if (std::next(place) == index_.trains.end()) return {};
-  const auto [next, files] = *std::next(place);
+  const std::optional<TrainId> next = index_.trains.after(train.id);
+  if (!next) return {};
+  const std::size_t files = index_.trains.find(*next).value();
   std::vector<PiecePlace> places;
   for (const PiecePlace& piece : train.modules) {
     const auto file = index_.files[files].find(piece.module);
     if (file == index_.files[files].end()) break;
-    PiecePlace its = find_piece(piece.module, file->second, next);
+    PiecePlace its = find_piece(piece.module, file->second, *next);
     if (its.record != piece.record) places.push_back(std::move(its));
   }
   return places;
