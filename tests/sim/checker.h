@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/ledger_row.h"
 #include "config/config.h"
 #include "sim/confirmed.h"
 #include "sim/disk.h"
@@ -97,6 +98,7 @@ class Checker {
   void on_finished(const Run& run);
   void read_pieces(const Run& run, Train& train);
   void check_frames(const Run& run, const Train& train);
+  void check_frames(const Run& run, const Train& train, const LedgerRow& row);
   void check_parity(const Run& run, const Train& train);
   void check_range(RangeKey range);
 

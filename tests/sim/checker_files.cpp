@@ -24,11 +24,13 @@ std::optional<Places> places_in(FileKey name, const Disk::File& file) {
   for (const PieceStretch& stretch : file.contents->stretches) {
     if (stretch.is_out_of_step || !file.records.contains(stretch.key(name))) continue;
     for (std::uint32_t offset = stretch.trains.offset; stretch.trains.contains(offset); ++offset) {
-      are_distinct &= places.try_emplace(stretch.train_at(offset), stretch.key(name), offset).second;
+      are_distinct &=
+          places.try_emplace(stretch.train_at(offset), stretch.key(name), offset).second;
     }
   }
   for (const auto& [key, record] : file.records) {
-    if (record.piece.info.block.count != 0 || std::ranges::count(file.contents->unlisted, key) != 0) continue;
+    if (record.piece.info.block.count != 0 || std::ranges::count(file.contents->unlisted, key) != 0)
+      continue;
     are_distinct &= places.try_emplace(key.train, key, 0).second;
   }
   return are_distinct ? std::optional(places) : std::nullopt;
@@ -52,7 +54,8 @@ const char* flaw_of(const Run& run, FileKey name, const Disk::File& file, const 
     const PieceKey key = row.key(name.range, name.part);
     const auto record = file.records.find(key);
     if (record == file.records.end() &&
-        (!row.present().contains(module) || noted.modules_at(row_of(run, row.train)).contains(module))) {
+        (!row.present().contains(module) ||
+         noted.modules_at(row_of(run, row.train)).contains(module))) {
       continue;
     }
     if (record == file.records.end() || record->second.piece.info.digest != row.pieces[module]) {
@@ -84,8 +87,8 @@ void Checker::on_visible(unsigned node, FileKey name, const Disk::File& file) {
   LedgerBlock ledger;
   for (const Train* train : trains_of(name.range)) ledger.push_back(train->verdict);
   const TrainId first = run->range_first(name.range.index);
-  const bool is_decided =
-      rows_of(ledger, run->step()).size() == (run->range_last(name.range.index) + run->step() - first) / run->step();
+  const bool is_decided = rows_of(ledger, run->step()).size() ==
+                          (run->range_last(name.range.index) + run->step() - first) / run->step();
   const Loss& noted = losses_[name.range];
   const char* flaw =
       is_decided ? flaw_of(*run, name, file, ledger, noted) : "has trains without a verdict";

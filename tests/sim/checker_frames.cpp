@@ -2,6 +2,7 @@
 // production corrector, so for those it tests the constants and the tuning, and not the arithmetic.
 
 #include "catalog/dark_runs.h"
+#include "catalog/ledger_row.h"
 #include "processing/calibration/constants.h"
 #include "processing/calibration/corrector.h"
 #include "processing/piece.h"
@@ -11,7 +12,6 @@
 #include "sim/checker.h"
 #include "sim/detector.h"
 #include "sim/show.h"
-#include "catalog/ledger_row.h"
 
 namespace trainline::sim {
 namespace {
@@ -19,7 +19,9 @@ namespace {
 using Frame = std::vector<std::uint16_t>;
 
 // One module's frames as they should be stored. Adds its lit pixels to `lit`, by position.
-std::vector<Frame> expected_frames(const Run& run, TrainId train, const Tuning& tuning, unsigned module, const Bytes& constants, std::vector<std::uint32_t>& lit) {
+std::vector<Frame> expected_frames(const Run& run, TrainId train, const Tuning& tuning,
+                                   unsigned module, const Bytes& constants,
+                                   std::vector<std::uint32_t>& lit) {
   const RunSettings& settings = run.settings;
   const Shape& shape = settings.shape;
   std::vector<Frame> frames(shape.frames, Frame(shape.frame_pixels()));
@@ -171,7 +173,8 @@ void Checker::check_frames(const Run& run, const Train& train, const LedgerRow& 
       constants = copy->bytes;
       if (settings.processing != Processing::raw) applied[module] = digest.crc;
     }
-    frames[module] = expected_frames(run, row.train, run.tuning_of(verdict), module, constants, lit);
+    frames[module] =
+        expected_frames(run, row.train, run.tuning_of(verdict), module, constants, lit);
   }
 
   // A train in doubt may have been filtered by a tuning that the catalog has forgotten.

@@ -428,8 +428,7 @@ LedgerRows Client::ledger_before(RunId run, TrainId end, std::uint64_t most) con
   LedgerRows rows;
   Call call(config_, watcher_, Call::Reach::storage_too);
   Session& session = call.session;
-  call.perform(
-      {session.sync(kReadPatience), ledger_before_step(session, run, end, most, rows)});
+  call.perform({session.sync(kReadPatience), ledger_before_step(session, run, end, most, rows)});
   return rows;
 }
 

@@ -7,11 +7,11 @@
 #include <span>
 #include <vector>
 
+#include "catalog/ledger_row.h"
 #include "client/error.h"
 #include "client/reports.h"
 #include "client/watcher.h"
 #include "config/config.h"
-#include "catalog/ledger_row.h"
 
 namespace trainline {
 

@@ -133,12 +133,12 @@ class HallWatch final : public Node {
 
   void add(const Run& run, const LedgerRows& rows) {
     for (const LedgerRow& row : rows) {
-    losses_.add(run.id, row);
-    if (!is_track(run.id)) {
-      timeline_.add(run.settings.fragment_bytes(), row, run.id);
-    } else if (!row.saved()) {
-      timeline_.add_missing_source(main_of(run.id), row.train);
-    }
+      losses_.add(run.id, row);
+      if (!is_track(run.id)) {
+        timeline_.add(run.settings.fragment_bytes(), row, run.id);
+      } else if (!row.saved()) {
+        timeline_.add_missing_source(main_of(run.id), row.train);
+      }
     }
   }
 
@@ -147,8 +147,8 @@ class HallWatch final : public Node {
     timeline_.follow(config_.detector.beat.from(mirror_.newest_train()));
     for (const Run& run : mirror_.catalog().runs() | std::views::values) {
       for (const Verdict& verdict : run.verdicts | std::views::values) {
-add(run, rows_of(verdict, run.step()));
-}
+        add(run, rows_of(verdict, run.step()));
+      }
     }
   }
 

@@ -3,8 +3,8 @@
 #include <map>
 
 #include "catalog/catalog.h"
-#include "console/json.h"
 #include "catalog/ledger_row.h"
+#include "console/json.h"
 
 namespace trainline::console {
 

@@ -22,8 +22,7 @@ constexpr std::size_t kLedgerRows = 200;
 using Wanted = std::function<bool(const LedgerRow&)>;
 
 // The newest from before `end`, the newest first. With no `wanted`, it reads only those.
-LedgerRows newest_rows(const Client& client, const Run& run, TrainId end,
-                            const Wanted& wanted) {
+LedgerRows newest_rows(const Client& client, const Run& run, TrainId end, const Wanted& wanted) {
   constexpr std::uint64_t kSearchedAtOnce = 20'000;
   const std::uint64_t trains = wanted ? kSearchedAtOnce : kLedgerRows;
   LedgerRows found;
@@ -80,15 +79,14 @@ class SourceGaps {
 
 Json ledger_row(const Run& run, const LedgerRow& entry) {
   const RunSettings& settings = run.settings;
-  Json row{
-      {"train_id", raw(entry.train)},
-      {"outcome", outcome_name(entry)},
-      {"missing_modules", (ModuleSet::first(settings.shape.modules) - entry.good()).members()},
-      {"reason", entry.outcome == Outcome::complete ? Json() : Json(reason_text(entry))},
-      {"frames", entry.saved() ? entry.frames : 0},
-      {"bytes", stored_bytes(entry)},
-      {"triggered_at", unix_seconds(trigger_time(settings, entry))},
-      {"decided_at", unix_seconds(entry.decided_at)}};
+  Json row{{"train_id", raw(entry.train)},
+           {"outcome", outcome_name(entry)},
+           {"missing_modules", (ModuleSet::first(settings.shape.modules) - entry.good()).members()},
+           {"reason", entry.outcome == Outcome::complete ? Json() : Json(reason_text(entry))},
+           {"frames", entry.saved() ? entry.frames : 0},
+           {"bytes", stored_bytes(entry)},
+           {"triggered_at", unix_seconds(trigger_time(settings, entry))},
+           {"decided_at", unix_seconds(entry.decided_at)}};
   if (const ModuleSet destroyed = destroyed_modules(run, entry.train); !destroyed.empty()) {
     row["destroyed_modules"] = destroyed.members();
   }

@@ -5,9 +5,9 @@
 
 #include "base/tuning.h"
 #include "catalog/catalog.h"
+#include "catalog/ledger_row.h"
 #include "catalog/phase_sums.h"
 #include "console/json.h"
-#include "catalog/ledger_row.h"
 
 namespace trainline::console {
 

@@ -1,7 +1,7 @@
 #include "exporter/job.h"
 
-#include "client/runs/ledger_pages.h"
 #include "catalog/saved_trains.h"
+#include "client/runs/ledger_pages.h"
 
 namespace trainline::exporter {
 

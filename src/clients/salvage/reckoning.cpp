@@ -1,17 +1,17 @@
 #include "salvage/reckoning.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <ranges>
 #include <string>
 #include <utility>
-#include <deque>
 
 #include "catalog/exports.h"
-#include "processing/parity/parity.h"
-#include "protocol/storage_pace.h"
 #include "catalog/ledger_row.h"
 #include "catalog/saved_trains.h"
+#include "processing/parity/parity.h"
+#include "protocol/storage_pace.h"
 
 namespace trainline {
 namespace {
@@ -82,8 +82,8 @@ Verdict given_by(const Attempt& attempt, const Verdict* decided, unsigned module
   if (missing.empty() || rows < missing.size()) return verdict;
   if (decided != nullptr && decided->present() == covered) {
     for (const unsigned module : missing.members()) {
-verdict.pieces[module] = decided->pieces[module];
-}
+      verdict.pieces[module] = decided->pieces[module];
+    }
   } else {
     learn_digests(verdict, missing, attempt, pieces);
   }

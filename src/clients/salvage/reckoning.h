@@ -27,6 +27,7 @@ Reckoning reckon(const Run& run, RangeKey range, std::span<const Run* const> kno
                  StoredPieces& pieces);
 
 // The newest train of which the range has a piece or a row.
-std::optional<TrainId> newest_train(const Run& run, RangeKey range, std::span<const Run* const> known, StoredPieces& pieces);
+std::optional<TrainId> newest_train(const Run& run, RangeKey range,
+                                    std::span<const Run* const> known, StoredPieces& pieces);
 
 }  // namespace trainline

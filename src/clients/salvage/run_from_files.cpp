@@ -5,8 +5,8 @@
 #include <string_view>
 
 #include "catalog/ledger_encoding.h"
-#include "files/hdf5.h"
 #include "catalog/ledger_row.h"
+#include "files/hdf5.h"
 
 namespace trainline {
 namespace {

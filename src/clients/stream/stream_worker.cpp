@@ -197,8 +197,8 @@ void StreamWorker::begin(const Run& run, const GroupSeat::Dealt& dealt) {
 
   std::vector<NodeId> builders = find_builders(run, verdict);
   const auto has_hits = [](const TrainRenderer::Order& it) { return it.hits.has_value(); };
-  const bool can_select = !job_->trains.empty() &&
-                          (!options_.frames.only_hits || std::ranges::all_of(job_->trains, has_hits));
+  const bool can_select = !job_->trains.empty() && (!options_.frames.only_hits ||
+                                                    std::ranges::all_of(job_->trains, has_hits));
   job_->phase = can_select ? Job::Phase::fetching : Job::Phase::failed;
   fetcher_.begin(run.range_of(verdict.train), verdict, std::move(builders));
   host_.tick_within(kBusyTick);
@@ -211,7 +211,8 @@ std::vector<NodeId> StreamWorker::find_builders(const Run& run, const Verdict& v
   for (TrainRenderer::Order& order : job_->trains) {
     const auto [first, last] = sightings_.equal_range(order.train.key);
     for (const auto& [builder, live] : std::ranges::subrange(first, last) | std::views::values) {
-      if (live.modules != all - order.train.missing || live.tuning != run.tuning_of(verdict)) continue;
+      if (live.modules != all - order.train.missing || live.tuning != run.tuning_of(verdict))
+        continue;
       if (std::ranges::count(builders, builder) == 0) builders.push_back(builder);
       order.hits = hits_and_unmeasured(live);
     }
@@ -249,10 +250,10 @@ void StreamWorker::render(const Run& run) {
 void StreamWorker::finish(const Run& run) {
   if (values_until_ < job_->trains.back().train.triggered) return;
   for (TrainRenderer::Order& order : job_->trains) {
-  StreamedTrain& train = order.train;
-  train.values = devices_.sample(run.settings.beat.from(Anchor{train.key.train, train.triggered}),
-                                 train.key.train, train.key.train);
-}
+    StreamedTrain& train = order.train;
+    train.values = devices_.sample(run.settings.beat.from(Anchor{train.key.train, train.triggered}),
+                                   train.key.train, train.key.train);
+  }
   job_->phase = Job::Phase::ready;
 }
 

@@ -37,9 +37,12 @@ void TrainRenderer::render(const std::vector<Bytes>& pieces, const FrameSelectio
     std::optional<PieceIndex>& index = indexes[any];
     if (!index) index = read_piece_index(pieces[any].span(), pieces[any].size());
     if (!index) throw DamagedPiece(any);
-    for (const Chunk& chunk : std::ranges::equal_range(index->chunks, order.offset, {}, &Chunk::train)) {
-      if (selection.only_hits && !std::ranges::binary_search(order.hits.value(), chunk.position)) continue;
-      if (selection.pulses && std::ranges::count(*selection.pulses, chunk.pulse_id()) == 0) continue;
+    for (const Chunk& chunk :
+         std::ranges::equal_range(index->chunks, order.offset, {}, &Chunk::train)) {
+      if (selection.only_hits && !std::ranges::binary_search(order.hits.value(), chunk.position))
+        continue;
+      if (selection.pulses && std::ranges::count(*selection.pulses, chunk.pulse_id()) == 0)
+        continue;
       order.train.positions.push_back(chunk.position);
       order.train.pulses.push_back(chunk.pulse_id());
     }
@@ -57,7 +60,10 @@ void TrainRenderer::decode(const std::vector<Bytes>& pieces, unsigned threads, A
   train.pixels = arrays.allocate(pixels * sizeof(float));
   decode_train<float>(
       {shape.modules, train.positions, shape.as_stored(settings_.processing).frame_words(),
-       [&](std::size_t module) { return train.missing.contains(module) ? Bytes{} : pieces[module]; }, offsets},
+       [&](std::size_t module) {
+         return train.missing.contains(module) ? Bytes{} : pieces[module];
+       },
+       offsets},
       {reinterpret_cast<float*>(train.pixels.data()), pixels}, threads,
       [this](std::size_t module, const Chunk& chunk, Planes planes, std::span<float> place) {
         const auto cell = cells_.find({module, chunk.row()});

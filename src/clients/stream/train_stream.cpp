@@ -3,12 +3,12 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <condition_variable>
+#include <deque>
+#include <iterator>
 #include <mutex>
 #include <thread>
-#include <deque>
-#include <algorithm>
-#include <iterator>
 
 #include "device_recorder/recorder.h"
 #include "net/socket_host.h"
@@ -65,8 +65,13 @@ class TrainStream::Engine {
               offered_ = !wanted_;
               return wanted_;
             },
-        .on_trains = [this](std::vector<StreamedTrain> trains) {
- publish([&] { std::ranges::move(trains, std::back_inserter(trains_)); is_unused_ = true; }); },
+        .on_trains =
+            [this](std::vector<StreamedTrain> trains) {
+              publish([&] {
+                std::ranges::move(trains, std::back_inserter(trains_));
+                is_unused_ = true;
+              });
+            },
         .on_unusable =
             [this](const ClientError& error) {
               publish([&] {
@@ -118,7 +123,10 @@ class TrainStream::Engine {
   void close() {
     host_.post([this] {
       bool unused = false;
-      publish([&] { unused = std::exchange(is_unused_, false); trains_.clear(); });
+      publish([&] {
+        unused = std::exchange(is_unused_, false);
+        trains_.clear();
+      });
       worker_->leave(unused, [this] { host_.stop(); });
     });
     std::unique_lock lock(mutex_);
@@ -161,12 +169,12 @@ class TrainStream::Engine {
   std::condition_variable changed_;
   std::optional<Counts> counts_;  // None until it has joined.
   bool asked_ = false;
-  bool is_awaited_ = false;   // Threads that share the stream wait for its trains in turn.
-  bool wanted_ = false;       // A call is waiting, or has come for the train that is ready.
-  bool offered_ = false;      // A train has become ready since the last call.
-  bool was_refused_ = false;  // The last call threw, so errors until the next are no news.
+  bool is_awaited_ = false;           // Threads that share the stream wait for its trains in turn.
+  bool wanted_ = false;               // A call is waiting, or has come for the train that is ready.
+  bool offered_ = false;              // A train has become ready since the last call.
+  bool was_refused_ = false;          // The last call threw, so errors until the next are no news.
   std::deque<StreamedTrain> trains_;  // What is left of those that it was last dealt.
-  bool is_unused_ = false;  // The program has had none of them.
+  bool is_unused_ = false;            // The program has had none of them.
   std::exception_ptr passing_error_;
   std::exception_ptr fatal_error_;
   bool ended_ = false;

@@ -67,9 +67,9 @@ class RowPrinter {
                     R"("frames":{},"triggered_at":{}.{:06},"decided_at":{}.{:06},"bytes":{}{}}})"
                     "\n"),
         raw(row.train), outcome_name(row),
-        fmt::to_string(fmt::join(missing_modules(settings, row).members(), ",")),
-        reason_json(row), row.saved() ? row.frames : 0, triggered / kSecond,
-        triggered % kSecond, decided / kSecond, decided % kSecond, stored_bytes(row),
+        fmt::to_string(fmt::join(missing_modules(settings, row).members(), ",")), reason_json(row),
+        row.saved() ? row.frames : 0, triggered / kSecond, triggered % kSecond, decided / kSecond,
+        decided % kSecond, stored_bytes(row),
         lost_packets_json(row) + trigger_json(row) +
             (is_unverified(settings, row) ? R"(,"unverified":true)" : "") +
             destroyed_json(destroyed_of(row)) + nodes_json("more_on", row.more_on) +

@@ -65,8 +65,7 @@ std::string outcome_text(const LedgerRow& row) {
 
 void print_text(const Trace& trace, WallTime triggered, const std::optional<LedgerRow>& row) {
   std::vector<Event> lines = trace.events;
-  if (row)
-    lines.push_back({to_seconds(row->decided_at), outcome_text(*row), {"verdict"}});
+  if (row) lines.push_back({to_seconds(row->decided_at), outcome_text(*row), {"verdict"}});
   std::ranges::stable_sort(lines, {}, &Event::at);
   std::string text = fmt::format("Triggered at {}.{:03}\n", local_time_text(triggered),
                                  triggered.time_since_epoch() % 1s / 1ms);
@@ -122,8 +121,7 @@ Exit trace(const Invocation& invocation, TrainKey train) {
   const Trace trace = ask_nodes(invocation.config(), train);
   const WallTime triggered =
       row ? trigger_time(run.settings, *row) : run.settings.beat.trigger_of(train.train);
-  invocation.json ? print_json(trace, train, triggered, row)
-                  : print_text(trace, triggered, row);
+  invocation.json ? print_json(trace, train, triggered, row) : print_text(trace, triggered, row);
   return Exit::done;
 }
 

@@ -122,9 +122,9 @@ void bind_reader(py::module_& module) {
       .def("facts",
            [](const RunReader& reader) {
              const ReadingIndex& index = reader.index();
-             return py::make_tuple(raw(index.run), processing_name(reader.processing()), ranges_of(index),
-                                   index.modules.members(), reader.planes(), reader.rows(),
-                                   reader.cols());
+             return py::make_tuple(raw(index.run), processing_name(reader.processing()),
+                                   ranges_of(index), index.modules.members(), reader.planes(),
+                                   reader.rows(), reader.cols());
            })
       .def("standing",
            [](const RunReader& reader) {

@@ -49,18 +49,19 @@ RunSummary start(const Config& config, std::optional<std::uint64_t> trains, bool
 void ledger(const Config& config, std::uint32_t run, bool follow,
             const std::function<void(py::list)>& sink, std::function<bool()> cancelled) {
   interruptible(config, std::move(cancelled))
-      .ledger(RunId{run}, follow, [&](const RunSettings& settings, std::span<const LedgerRow> found) {
-        const WithoutGil::Interlude acquire;
-        py::list rows;
-        for (const LedgerRow& entry : found) {
-          const ModuleSet missing = ModuleSet::first(settings.shape.modules) - entry.good();
-          rows.append(py::make_tuple(
-              raw(entry.train), outcome_name(entry), py::tuple(py::cast(missing.members())),
-              explain(entry), entry.saved() ? entry.frames : 0,
-              to_seconds(trigger_time(settings, entry)), to_seconds(entry.decided_at)));
-        }
-        sink(rows);
-      });
+      .ledger(RunId{run}, follow,
+              [&](const RunSettings& settings, std::span<const LedgerRow> found) {
+                const WithoutGil::Interlude acquire;
+                py::list rows;
+                for (const LedgerRow& entry : found) {
+                  const ModuleSet missing = ModuleSet::first(settings.shape.modules) - entry.good();
+                  rows.append(py::make_tuple(
+                      raw(entry.train), outcome_name(entry), py::tuple(py::cast(missing.members())),
+                      explain(entry), entry.saved() ? entry.frames : 0,
+                      to_seconds(trigger_time(settings, entry)), to_seconds(entry.decided_at)));
+                }
+                sink(rows);
+              });
 }
 
 std::pair<std::vector<std::string>, std::vector<std::string>> fetch(

@@ -82,7 +82,10 @@ std::vector<PieceStretch> stretches_of(const Verdict& verdict, unsigned module,
   for (std::uint32_t offset = 0; offset < frames.size(); ++offset) {
     if (frames[offset] == Frames::none) continue;
     if (offset == 0 || frames[offset] != frames[offset - 1]) {
-      stretches.push_back({verdict.train, verdict.attempt, {offset, 0}, step,
+      stretches.push_back({verdict.train,
+                           verdict.attempt,
+                           {offset, 0},
+                           step,
                            frames[offset] == Frames::out_of_step});
     }
     ++stretches.back().trains.count;

@@ -14,8 +14,8 @@
 #include "catalog/catalog_file.h"
 #include "catalog/keys.h"
 #include "catalog/run.h"
-#include "storage/labels.h"
 #include "catalog/saved_trains.h"
+#include "storage/labels.h"
 
 namespace trainline {
 

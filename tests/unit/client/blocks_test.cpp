@@ -51,7 +51,8 @@ class Blocks : public testing::Test {
   FetchReport fetch(const FetchOptions& options = {}) {
     FetchReport report;
     Session session(hall, hall.config, {});
-    EXPECT_TRUE(hall.perform(session, {fetch_step(session, FakeHall::kRun, root, options, report)}));
+    EXPECT_TRUE(
+        hall.perform(session, {fetch_step(session, FakeHall::kRun, root, options, report)}));
     EXPECT_THAT(report.losses, IsEmpty());
     return report;
   }
@@ -66,9 +67,9 @@ class Blocks : public testing::Test {
         pixels.insert(pixels.end(), 2 * 15, FakeHall::pixel_of(n, module));
       }
       const auto lock = hdf5::lock();
-      const hdf5::Handle file = hdf5::open_to_read(
-          root / visible_name({{FakeHall::kRun, 0}, module_part(module)}, Processing::raw,
-                              kDefaultDetectorName));
+      const hdf5::Handle file =
+          hdf5::open_to_read(root / visible_name({{FakeHall::kRun, 0}, module_part(module)},
+                                                 Processing::raw, kDefaultDetectorName));
       const std::string image = image_path(kDefaultDetectorName, module);
       EXPECT_EQ(hdf5::read_all<std::uint64_t>(file, image + "trainId"), trains);
       EXPECT_EQ(hdf5::read_all<std::uint16_t>(file, image + "data"), pixels);
@@ -89,7 +90,8 @@ class Blocks : public testing::Test {
         reader.read_stored(reader.locate(FakeHall::kFirst + n, modules, with_out_of_step), out, 1);
         for (unsigned at = 0; at < out.size(); ++at) {
           const unsigned module = at / 15 % 4;
-          const bool is_due = has(n, module) || (with_out_of_step && kOutOfStep == std::pair(n, module));
+          const bool is_due =
+              has(n, module) || (with_out_of_step && kOutOfStep == std::pair(n, module));
           ASSERT_EQ(out[at], is_due ? FakeHall::pixel_of(n, module) : 65535) << n;
         }
       }

@@ -12,8 +12,11 @@ namespace trainline {
 FakeHall::FakeHall(unsigned trains, unsigned block_trains) : disks(3) {
   config.hall.control = 1;
   config.hall.storage = disks.size();
-  const RunSettings settings{
-      .shape = {4, 2, 3, 5}, .trains_per_file = 4 * std::max(block_trains, 1U), .builders = 1, .storage = config.hall.storage, .block_trains = block_trains};
+  const RunSettings settings{.shape = {4, 2, 3, 5},
+                             .trains_per_file = 4 * std::max(block_trains, 1U),
+                             .builders = 1,
+                             .storage = config.hall.storage,
+                             .block_trains = block_trains};
   append(StartRun{1, settings, kFirst, kFirst + (trains - 1)});
 }
 
@@ -34,7 +37,7 @@ void FakeHall::save_block(unsigned n, unsigned count, const std::vector<BlockGap
                   .attempt = AttemptId{random()},
                   .frames = shape.frames * std::max(count, 1U),
                   .decided_at = wall() + 1ns * catalog.index(),
-.block = {count, std::vector<BlockTrain>(count, {shape.frames}), gaps}};
+                  .block = {count, std::vector<BlockTrain>(count, {shape.frames}), gaps}};
   std::vector<Bytes> pieces;
   for (unsigned module = 0; module < shape.modules; ++module) {
     std::string piece;
@@ -46,7 +49,8 @@ void FakeHall::save_block(unsigned n, unsigned count, const std::vector<BlockGap
       if (std::ranges::any_of(gaps, lacks)) continue;
       PieceWriter writer(shape, {}, 0);
       const std::vector<std::uint16_t> pixels(shape.frame_pixels(), pixel_of(n + offset, module));
-      for (unsigned i = 0; i < shape.frames; ++i) writer.add_frame(std::as_bytes(std::span(pixels)));
+      for (unsigned i = 0; i < shape.frames; ++i)
+        writer.add_frame(std::as_bytes(std::span(pixels)));
       for (const Chunk& chunk : writer.chunks()) index.chunks.emplace_back(chunk).train = offset;
       piece += writer.bytes().text();
     }

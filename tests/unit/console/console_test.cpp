@@ -71,9 +71,10 @@ TEST(Timeline, CountsAVerdictOnceAndClaimsNothingOfSecondsThatItMissed) {
   const Shape shape{.modules = 2, .frames = 1, .rows = 10, .cols = 10};
   Timeline timeline(Beat{}, start + 500ms);
   const LedgerRow verdict = row_of({.train = TrainId{10'010},
-                        .outcome = Outcome::partial,
-                        .pieces = {{.size = 70}, {}},
-                        .decided_at = start + 1200ms}, 0, 1);
+                                    .outcome = Outcome::partial,
+                                    .pieces = {{.size = 70}, {}},
+                                    .decided_at = start + 1200ms},
+                                   0, 1);
   timeline.add(shape.fragment_bytes(), verdict);
   timeline.add(shape.fragment_bytes(), verdict);
   timeline.add(verdict.train, {.frames = 8, .hits = 2});

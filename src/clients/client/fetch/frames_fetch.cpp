@@ -5,6 +5,7 @@
 
 #include "catalog/damage.h"
 #include "catalog/exports.h"
+#include "catalog/saved_trains.h"
 #include "client/fetch/batch_fetch.h"
 #include "client/fetch/file_lane.h"
 #include "client/fetch/folder_copy.h"
@@ -14,7 +15,6 @@
 #include "files/names.h"
 #include "protocol/transfer/bundle.h"
 #include "storage/share.h"
-#include "catalog/saved_trains.h"
 
 namespace trainline {
 namespace {
@@ -104,8 +104,8 @@ class FramesFetch final : public BatchFetch {
   Session& session_;
   FetchReport& report_;
   RangeKey range_;
-  std::optional<LedgerPages> ledger_;  // Until it has been read.
-  LedgerBlock saved_;  // Each counts only for trains of the batch.
+  std::optional<LedgerPages> ledger_;   // Until it has been read.
+  LedgerBlock saved_;                   // Each counts only for trains of the batch.
   std::map<unsigned, FileLane> lanes_;  // By module.
   Written written_;
 
@@ -166,7 +166,8 @@ void FramesFetch::open_files(LedgerBlock verdicts) {
     if (narrow(verdict, batch().first, batch().last, step())) saved_.push_back(std::move(verdict));
   }
   const FetchContext& fetch = context();
-  if (fetch.manifest.selection.modules.empty()) report_.trains = count_saved_trains(std::exchange(saved_, {}));
+  if (fetch.manifest.selection.modules.empty())
+    report_.trains = count_saved_trains(std::exchange(saved_, {}));
   if (saved_.empty()) return;
   for (const unsigned module : fetch.manifest.selection.modules.members()) {
     FileContents contents = contents_of(session_.catalog(), range_.run, saved_, module);
@@ -208,7 +209,8 @@ void FramesFetch::ask(std::int64_t& room) {
   const std::size_t most = failures_ != 0 ? 1 : are_tiny ? kMostBundledPieces : kMostTrainsInFlight;
   while (room > 0 && gathering_.size() < most && collected_ + gathering_.size() < saved_.size()) {
     const Verdict& verdict = saved_[collected_ + gathering_.size()];
-    const std::vector<FileSum>* copies = are_tiny ? nullptr : short_files_with(saved_trains(verdict, step()).front());
+    const std::vector<FileSum>* copies =
+        are_tiny ? nullptr : short_files_with(saved_trains(verdict, step()).front());
     if (copies == nullptr && !archive_ && !last_resort_ && is_hopeless(verdict))
       give_up_on(verdict);
     std::vector<Part> wanted;
@@ -369,13 +371,13 @@ void FramesFetch::leave_out(const Verdict& verdict, ModuleSet modules, const std
   given_up = given_up | modules;
   for (const unsigned module : modules.members()) {
     for (const PieceStretch& stretch : stretches_of(verdict, module, step())) {
-    Gap& gap = gaps_[module];
-    if (gap.trains == 0 || stretch.first() < gap.first) {
-      gap.first = stretch.first();
-      gap.cause = cause;
-    }
-    gap.trains += stretch.trains.count;
-    gap.last = std::max(gap.last, stretch.last());
+      Gap& gap = gaps_[module];
+      if (gap.trains == 0 || stretch.first() < gap.first) {
+        gap.first = stretch.first();
+        gap.cause = cause;
+      }
+      gap.trains += stretch.trains.count;
+      gap.last = std::max(gap.last, stretch.last());
     }
   }
 }

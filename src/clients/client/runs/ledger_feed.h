@@ -14,8 +14,8 @@ namespace trainline {
 
 using LedgerSink = std::function<void(const RunSettings&, std::span<const LedgerRow>)>;
 
-// The step that gives each row of a run's ledger to a sink, once: those so far in train order, and with
-// `follow` the rest in the order of decision. It needs a synced session.
+// The step that gives each row of a run's ledger to a sink, once: those so far in train order, and
+// with `follow` the rest in the order of decision. It needs a synced session.
 class LedgerFeed {
  public:
   LedgerFeed(Session& session, RunId run, bool follow, LedgerSink sink)

@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
-#include "client/stubborn_read.h"
 #include "catalog/ledger_row.h"
+#include "client/stubborn_read.h"
 
 namespace trainline {
 

@@ -5,8 +5,8 @@
 #include <span>
 #include <string_view>
 
-#include "catalog/run.h"
 #include "catalog/ledger_row.h"
+#include "catalog/run.h"
 
 namespace trainline {
 

@@ -7,9 +7,9 @@
 #include <set>
 
 #include "catalog/homes.h"
+#include "catalog/saved_trains.h"
 #include "client/runs/run_facts.h"
 #include "files/names.h"
-#include "catalog/saved_trains.h"
 
 namespace trainline {
 namespace {

@@ -6,10 +6,10 @@
 #include <ranges>
 
 #include "catalog/exports.h"
+#include "catalog/saved_trains.h"
 #include "client/fetch/folder_copy.h"
 #include "files/folders/range_files.h"
 #include "files/names.h"
-#include "catalog/saved_trains.h"
 
 namespace trainline {
 namespace {
@@ -93,29 +93,30 @@ FreedAudit::FreedAudit(Session& session, RangeKey range, const LedgerBlock& verd
     folders.emplace_back(folder, is_meant_to_keep(session, range, folder));
   }
   std::ranges::stable_partition(folders, [](const auto& folder) { return folder.second; });
-  findings_.start(session.host(), [folders, read_all,
-                                   files = RangeFiles(run, range.index, verdicts)] {
-    Findings findings;
-    using enum RangeFiles::Depth;
-    ModuleSet lacking = files.modules();
-    for (const auto& [folder, is_keeper] : folders) {
-      const Flaws flaws = find_flaws(folder, files, read_all ? every_byte : index);
-      if (findings.shortfalls.empty() || (is_keeper && flaws.causes.empty())) {
-        findings.shortfalls = flaws.causes;
-      } else if (!(lacking - flaws.modules).empty()) {
-        findings.shortfalls.push_back(
-            fmt::format("keep {}, which has files that the archive lacks", folder.string()));
-      }
-      lacking = lacking & flaws.modules;
-      if (flaws.causes.empty()) break;
-    }
-    const auto paths = folders | std::views::keys;
-    const Folders all(paths.begin(), paths.end());
-    LedgerBlock unreadable = files.saved();
-    std::erase_if(unreadable, [&](const Verdict& it) { return is_readable(all, files, it, lacking); });
-    findings.unreadable_trains = count_saved_trains(unreadable);
-    return findings;
-  });
+  findings_.start(
+      session.host(), [folders, read_all, files = RangeFiles(run, range.index, verdicts)] {
+        Findings findings;
+        using enum RangeFiles::Depth;
+        ModuleSet lacking = files.modules();
+        for (const auto& [folder, is_keeper] : folders) {
+          const Flaws flaws = find_flaws(folder, files, read_all ? every_byte : index);
+          if (findings.shortfalls.empty() || (is_keeper && flaws.causes.empty())) {
+            findings.shortfalls = flaws.causes;
+          } else if (!(lacking - flaws.modules).empty()) {
+            findings.shortfalls.push_back(
+                fmt::format("keep {}, which has files that the archive lacks", folder.string()));
+          }
+          lacking = lacking & flaws.modules;
+          if (flaws.causes.empty()) break;
+        }
+        const auto paths = folders | std::views::keys;
+        const Folders all(paths.begin(), paths.end());
+        LedgerBlock unreadable = files.saved();
+        std::erase_if(unreadable,
+                      [&](const Verdict& it) { return is_readable(all, files, it, lacking); });
+        findings.unreadable_trains = count_saved_trains(unreadable);
+        return findings;
+      });
 }
 
 }  // namespace trainline

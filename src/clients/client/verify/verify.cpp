@@ -8,12 +8,12 @@
 #include <ranges>
 
 #include "catalog/exports.h"
+#include "catalog/saved_trains.h"
 #include "client/runs/ledger_pages.h"
 #include "client/runs/run_facts.h"
 #include "client/verify/audit.h"
 #include "client/verify/freed_audit.h"
 #include "config/roster.h"
-#include "catalog/saved_trains.h"
 
 namespace trainline {
 namespace {

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <set>
 
+#include "catalog/saved_trains.h"
 #include "files/folders/manifest.h"
 #include "files/names.h"
 #include "files/store/seal.h"
-#include "catalog/saved_trains.h"
 
 namespace trainline {
 

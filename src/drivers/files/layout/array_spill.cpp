@@ -31,9 +31,10 @@ std::size_t ArraySpill::length_of(const Ticket& ticket) {
 }
 
 void ArraySpill::copy(const Ticket& ticket, double* to) const {
-  SpillFile::copy({static_cast<std::uint64_t>(ticket.at(kFirst)), length_of(ticket) * sizeof(double),
-                   static_cast<std::uint32_t>(ticket.at(kChecksum))},
-                  reinterpret_cast<std::byte*>(to));
+  SpillFile::copy(
+      {static_cast<std::uint64_t>(ticket.at(kFirst)), length_of(ticket) * sizeof(double),
+       static_cast<std::uint32_t>(ticket.at(kChecksum))},
+      reinterpret_cast<std::byte*>(to));
 }
 
 }  // namespace trainline

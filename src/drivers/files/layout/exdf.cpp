@@ -50,7 +50,8 @@ struct Columns {
   }
 };
 
-Columns tabulate(FileKey key, const Log& log, std::span<const PieceStretch> stretches, const FileContents& contents) {
+Columns tabulate(FileKey key, const Log& log, std::span<const PieceStretch> stretches,
+                 const FileContents& contents) {
   const auto refusal = [key](TrainId train, const char* why) {
     return std::runtime_error(fmt::format("cannot seal {}/{}: train {} {}",
                                           run_folder_name(key.range.run), open_name(key),
@@ -184,8 +185,9 @@ std::vector<hsize_t> extent_of_frames(const Shape& shape, std::vector<hsize_t> l
   return leading;
 }
 
-Hdf5Overlay describe_as_exdf(FileKey key, const Log& log, std::span<const PieceStretch> stretches, std::uint64_t log_end,
-                             const FileContents& contents, const FrameMarks* marks) {
+Hdf5Overlay describe_as_exdf(FileKey key, const Log& log, std::span<const PieceStretch> stretches,
+                             std::uint64_t log_end, const FileContents& contents,
+                             const FrameMarks* marks) {
   const Columns columns = tabulate(key, log, stretches, contents);
   // Labels may be edited, and only a fetched file is then written again.
   const RunLabels labels = marks != nullptr ? contents.settings.labels : RunLabels{};
@@ -201,7 +203,8 @@ Hdf5Overlay describe_as_exdf(FileKey key, const Log& log, std::span<const PieceS
   }
   std::optional<SelectionSource> selection;
   if (marks != nullptr && contents.settings.has_frame_notes()) {
-    selection.emplace(contents.settings, key.part.index, columns.trains, columns.piece_offsets, marks->annexes());
+    selection.emplace(contents.settings, key.part.index, columns.trains, columns.piece_offsets,
+                      marks->annexes());
     std::ranges::move(selection->sources(), std::back_inserter(sources));
   }
   const auto lock = hdf5::lock();

@@ -66,7 +66,8 @@ void create_view(hid_t group, const char* name, hid_t type, std::span<const hsiz
 
 void write_exdf_index(hid_t file, RangeKey sequence, const RunSettings& run,
                       const RunLabels& labels, const std::vector<std::uint64_t>& trains,
-                      const TriggerTimes& times, const std::vector<ExdfSource>& sources, std::optional<Slab> slab) {
+                      const TriggerTimes& times, const std::vector<ExdfSource>& sources,
+                      std::optional<Slab> slab) {
   const Slab rows = slab.value_or(Slab{.total = trains.size()});
   if (rows.first == 0) {
     write_provenance(file, run);
@@ -83,7 +84,7 @@ void write_exdf_index(hid_t file, RangeKey sequence, const RunSettings& run,
   rows.write(index, "timestamp", timestamps);
   // EXtra-data calls a train with the flag 0 suspect.
   rows.write(index, "flag",
-              std::vector<std::int32_t>(trains.size(), has_unverified_trains(run) ? 0 : 1));
+             std::vector<std::int32_t>(trains.size(), has_unverified_trains(run) ? 0 : 1));
   rows.write(index, "origin", std::vector<std::int32_t>(trains.size(), -1));
   for (const ExdfSource& source : sources) {
     const Handle group = create_group(index, source.name);

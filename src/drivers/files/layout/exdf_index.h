@@ -4,10 +4,10 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
-#include <optional>
 
 #include "catalog/keys.h"
 #include "catalog/run_labels.h"
@@ -40,6 +40,7 @@ void create_view(hid_t group, const char* name, hid_t type, std::span<const hsiz
 // some of its trains.
 void write_exdf_index(hid_t file, RangeKey sequence, const RunSettings& run,
                       const RunLabels& labels, const std::vector<std::uint64_t>& trains,
-                      const TriggerTimes& times, const std::vector<ExdfSource>& sources, std::optional<Slab> slab = std::nullopt);
+                      const TriggerTimes& times, const std::vector<ExdfSource>& sources,
+                      std::optional<Slab> slab = std::nullopt);
 
 }  // namespace trainline

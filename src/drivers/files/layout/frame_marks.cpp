@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 #include <ranges>
 #include <stdexcept>
-#include <iterator>
 
 #include "files/layout/exdf.h"
 #include "processing/calibration/ceiling.h"
@@ -55,7 +55,8 @@ std::vector<std::uint32_t> indices_where(std::span<const T> values, Test test) {
 
 std::vector<ClippedFrames> clipped_frames_of(const Verdict& verdict, bool has_constants) {
   const auto by_result = [&](const std::optional<TrainResult>& result) -> ClippedFrames {
-    // Builders do not count the pixels that their constants mask, but these files may lack that mask.
+    // Builders do not count the pixels that their constants mask, but these files may lack that
+    // mask.
     const bool is_counted = result && (has_constants || result->dark_run == RunId{});
     if (is_counted && result->clipped == 0) return {};
     if (is_counted && !result->clipped_frames.modules.empty()) return result->clipped_frames;

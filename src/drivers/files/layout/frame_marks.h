@@ -45,7 +45,7 @@ class FrameMarks {
   };
 
   std::vector<Frame> mark(const Piece& piece, std::span<const Chunk> chunks,
- const ClippedFrames* clipped);
+                          const ClippedFrames* clipped);
   [[nodiscard]] std::vector<std::uint32_t> usual_mask(const Chunk& chunk) const;
   Frame look_at(const Chunk& chunk, Planes planes, bool is_clipped);
   // `words` are the frame as it was read out, or else as photons.

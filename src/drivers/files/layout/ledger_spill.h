@@ -20,7 +20,8 @@ class LedgerSpill : public SpillFile {
 
   // Gives the rows of the run's trains in order, some at a time, and says which are the last.
   // It calls `take` at least once.
-  void read(const Run& run, const std::function<void(const LedgerRows&, bool are_last)>& take) const;
+  void read(const Run& run,
+            const std::function<void(const LedgerRows&, bool are_last)>& take) const;
 
  private:
   std::size_t rows_at_once_;

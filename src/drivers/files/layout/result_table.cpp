@@ -52,11 +52,13 @@ void write_frames(hid_t group, const char* name, const Run& run, const LedgerRow
 
 void write_decisions(hid_t group, const Run& run, const LedgerRows& rows, Slab slab) {
   if (run.settings.keep == Keep::all || run.settings.ledger_format < kFormatWithReasons) return;
-  write_frames(group, "reason", run, rows, slab, raw(FrameReason::unknown), [](const LedgerRow& it) {
-    std::vector<std::uint8_t> codes;
-    for (const FrameReason reason : it.result->by_frame.reasons) codes.push_back(raw(reason));
-    return codes;
-  });
+  write_frames(group, "reason", run, rows, slab, raw(FrameReason::unknown),
+               [](const LedgerRow& it) {
+                 std::vector<std::uint8_t> codes;
+                 for (const FrameReason reason : it.result->by_frame.reasons)
+                   codes.push_back(raw(reason));
+                 return codes;
+               });
   name_frame_reasons(group);
   if (run.settings.keep != Keep::spots) return;
   write_frames(group, "spots", run, rows, slab, std::uint16_t{UINT16_MAX},
@@ -107,7 +109,8 @@ void write_frame_results(hid_t results, const Run& run, const LedgerRows& rows, 
   write_decisions(group, run, rows, slab);
 }
 
-void write_regions(hid_t group, const Run& run, const LedgerRows& rows, Slab slab, const TableForm& form) {
+void write_regions(hid_t group, const Run& run, const LedgerRows& rows, Slab slab,
+                   const TableForm& form) {
   constexpr std::size_t kBounds = 5;
   struct Columns {
     std::vector<double> intensity;
@@ -204,7 +207,8 @@ void widen_for_results(TableForm& form, const Run& run, const LedgerRows& rows) 
   }
 }
 
-void write_results(hid_t group, const Run& run, const LedgerRows& rows, Slab slab, const TableForm& form) {
+void write_results(hid_t group, const Run& run, const LedgerRows& rows, Slab slab,
+                   const TableForm& form) {
   const auto column = [&](const char* name, auto pick) {
     write_column(group, name, rows, slab, pick);
   };

@@ -4,10 +4,10 @@
 
 #include <functional>
 
-#include "catalog/run.h"
-#include "files/layout/table_form.h"
 #include "catalog/ledger_row.h"
+#include "catalog/run.h"
 #include "files/layout/slab.h"
+#include "files/layout/table_form.h"
 
 namespace trainline {
 
@@ -19,6 +19,7 @@ void write_missing_modules(hid_t group, const Run& run, const LedgerRows& rows, 
 void widen_for_results(TableForm& form, const Run& run, const LedgerRows& rows);
 
 // Fills `group` with each train's result and tuning. Hold hdf5::lock().
-void write_results(hid_t group, const Run& run, const LedgerRows& rows, Slab slab, const TableForm& form);
+void write_results(hid_t group, const Run& run, const LedgerRows& rows, Slab slab,
+                   const TableForm& form);
 
 }  // namespace trainline

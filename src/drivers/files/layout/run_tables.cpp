@@ -15,11 +15,11 @@
 #include "files/hdf5.h"
 #include "files/layout/exdf_index.h"
 #include "files/layout/result_table.h"
+#include "files/layout/slab.h"
 #include "files/layout/step_table.h"
 #include "files/names.h"
 #include "files/whole_file.h"
 #include "processing/calibration/constants.h"
-#include "files/layout/slab.h"
 
 namespace trainline {
 namespace {
@@ -337,15 +337,16 @@ fs::path export_readings(const fs::path& folder, const Run& run,
   std::vector<ExdfSource> sources;
   for (const auto& [device, properties] : form.devices) sources.push_back({"CONTROL", device});
   const fs::path path = folder / readings_file_name({run.id, sequence}, run.settings.processing);
-  return write_table(path, run, sequence, ledger, sources, [&](hid_t file, auto&, Slab, bool are_last) {
-    if (!are_last) return;
-    for (auto& [device, properties] : form.devices) {
-      for (auto& [property, forms] : properties) {
-        write_measures(file, fmt::format("{}/{}", device, property), run, devices[device][property],
-                       arrays, forms);
-      }
-    }
-  });
+  return write_table(path, run, sequence, ledger, sources,
+                     [&](hid_t file, auto&, Slab, bool are_last) {
+                       if (!are_last) return;
+                       for (auto& [device, properties] : form.devices) {
+                         for (auto& [property, forms] : properties) {
+                           write_measures(file, fmt::format("{}/{}", device, property), run,
+                                          devices[device][property], arrays, forms);
+                         }
+                       }
+                     });
 }
 
 fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerSpill& ledger,

@@ -6,8 +6,8 @@
 
 #include "catalog/run.h"
 #include "files/layout/array_spill.h"
-#include "files/layout/table_form.h"
 #include "files/layout/ledger_spill.h"
+#include "files/layout/table_form.h"
 
 namespace trainline {
 

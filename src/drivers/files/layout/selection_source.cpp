@@ -38,7 +38,8 @@ void SelectionSource::Table::add_row(TrainId train, std::uint64_t pulse) {
 }
 
 SelectionSource::SelectionSource(const RunSettings& run, unsigned module,
-                                 std::span<const std::uint64_t> trains, std::span<const std::uint64_t> piece_offsets,
+                                 std::span<const std::uint64_t> trains,
+                                 std::span<const std::uint64_t> piece_offsets,
                                  const std::map<TrainId, Annex>& annexes) {
   const std::string name = selection_source_name(run.detector_name, module);
   frames_.name = name + "/frames";
@@ -54,7 +55,8 @@ SelectionSource::SelectionSource(const RunSettings& run, unsigned module,
   }
 }
 
-void SelectionSource::add(const RunSettings& run, TrainId train, std::uint64_t piece_offset, const Annex& annex) {
+void SelectionSource::add(const RunSettings& run, TrainId train, std::uint64_t piece_offset,
+                          const Annex& annex) {
   const FrameNotes& notes = annex.notes;
   if (notes.reasons.size() != run.frames() || notes.counts.empty() != spots_.name.empty()) {
     throw std::runtime_error(fmt::format("the notes of train {} do not fit its run", raw(train)));

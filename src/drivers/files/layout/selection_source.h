@@ -22,10 +22,11 @@ std::string spots_path(hid_t file, std::string_view detector, unsigned module);
 // lies under REDUCTION, where EXtra-data does not ask for it in each train.
 class SelectionSource {
  public:
-  // Each train has the offset of its piece in the file and an annex, or else the offset 0. Throws if
-  // an annex does not fit the run.
+  // Each train has the offset of its piece in the file and an annex, or else the offset 0. Throws
+  // if an annex does not fit the run.
   SelectionSource(const RunSettings& run, unsigned module, std::span<const std::uint64_t> trains,
-                  std::span<const std::uint64_t> piece_offsets, const std::map<TrainId, Annex>& annexes);
+                  std::span<const std::uint64_t> piece_offsets,
+                  const std::map<TrainId, Annex>& annexes);
 
   // They point into this object.
   [[nodiscard]] std::vector<ExdfSource> sources() const;

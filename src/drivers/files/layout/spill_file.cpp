@@ -47,7 +47,8 @@ void SpillFile::copy(const Place& place, std::byte* to) const {
     std::ranges::copy(std::span(in_memory_).subspan(place.offset - in_file_, place.size), to);
   }
   if (crc32c(bytes) != place.crc) {
-    throw std::runtime_error("a recorded array or the ledger reads back wrong from the folder's disk");
+    throw std::runtime_error(
+        "a recorded array or the ledger reads back wrong from the folder's disk");
   }
 }
 

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "files/folders/manifest.h"
-#include "files/store/seal.h"
 #include "files/reading/train_places.h"
+#include "files/store/seal.h"
 
 namespace trainline {
 
@@ -30,8 +30,8 @@ class ReadingIndex {
   RunId run{};
   ModuleSet modules;
   std::vector<Files> files;
-  TrainPlaces trains;  // Each one's place in `files`.
-  std::vector<std::string> gaps;          // Each names trains, and why they cannot be read.
+  TrainPlaces trains;             // Each one's place in `files`.
+  std::vector<std::string> gaps;  // Each names trains, and why they cannot be read.
 
  private:
   void read();

@@ -7,8 +7,8 @@
 #include "files/hdf5.h"
 #include "files/layout/constants_files.h"
 #include "files/names.h"
-#include "processing/reading/train_decoder.h"
 #include "files/store/stretches.h"
+#include "processing/reading/train_decoder.h"
 
 namespace trainline {
 namespace {
@@ -199,8 +199,7 @@ void RunReader::read(const Train& train, std::span<Pixel> out, unsigned threads,
   lock.unlock();
   try {
     decode_train<Pixel>({train.modules.size(), train.positions, words,
-                         [&](std::size_t slot) { return loader.get(slot); },
-                         offsets},
+                         [&](std::size_t slot) { return loader.get(slot); }, offsets},
                         out, threads, put);
   } catch (const DamagedPiece& piece) {
     throw damaged(train.modules[piece.slot].file);

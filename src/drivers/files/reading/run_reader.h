@@ -59,7 +59,7 @@ class RunReader {
   void read(const Train& train, std::span<Pixel> out, unsigned threads, Put put);
   void learn_settings(unsigned module, const FileSum& file);
   PiecePlace find_piece(unsigned module, const FileSum& file, TrainId train,
-                                    bool with_out_of_step = false);
+                        bool with_out_of_step = false);
   std::vector<Chunk> chunks_at(const PiecePlace& place);
   std::vector<PiecePlace> likely_next(const Train& train);
   const Calibrator& calibrator(unsigned module, const std::filesystem::path& file);

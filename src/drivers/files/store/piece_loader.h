@@ -17,7 +17,7 @@ struct PiecePlace {
   unsigned module = 0;
   std::filesystem::path file;
   std::shared_ptr<const RecordEntry> record;  // Null if the train lacks the module.
-  std::uint32_t offset = 0;  // Chunk::train of its frames.
+  std::uint32_t offset = 0;                   // Chunk::train of its frames.
 };
 
 // Reads pieces on threads of its own, so that the disk works while earlier ones are being decoded.

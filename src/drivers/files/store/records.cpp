@@ -230,8 +230,8 @@ std::size_t index_tail_bytes(const PieceInfo& info) {
   // A piece may also have the frames of trains that its attempt does not count.
   std::uint32_t frames = info.block.trains.empty() ? info.frames : 0;
   for (const BlockTrain& train : info.block.trains) frames = std::max(frames, train.frames);
-  return std::min<std::size_t>(
-      info.digest.size, max_index_bytes({.frames = frames}, std::max(info.block.count, 1U)));
+  return std::min<std::size_t>(info.digest.size,
+                               max_index_bytes({.frames = frames}, std::max(info.block.count, 1U)));
 }
 
 void Log::add(Record record) {

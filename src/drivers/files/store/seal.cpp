@@ -169,7 +169,8 @@ Seal write_seal(DiskFile& file, FileKey key, const Log& log,
   for (const auto& [piece, record] : log.records) seal.entries.push_back(record.entry());
   Hdf5Overlay hdf5;
   if (contents) {
-    hdf5 = describe_as_exdf(key, log, stretches_in(key, seal.entries, *contents), seal.log_end, *contents, marks);
+    hdf5 = describe_as_exdf(key, log, stretches_in(key, seal.entries, *contents), seal.log_end,
+                            *contents, marks);
     seal.processing = contents->settings.processing;
     // Arrays of varying length leave ten times their metadata in this thread's heap.
     if (is_track(key.range.run) && hdf5.metadata.size() > kMetadataWorthATrim) ::malloc_trim(0);

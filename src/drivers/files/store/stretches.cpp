@@ -20,12 +20,14 @@ std::vector<PieceStretch> stretches_in(FileKey file, std::span<const RecordEntry
     const PieceKey& key = entry.info.key;
     if (entry.info.block.count != 0 || blocks.contains(key)) continue;
     const bool is_unlisted = std::ranges::binary_search(contents.unlisted, key);
-    (is_unlisted ? unlisted : stretches).push_back({key.train, key.attempt, {0, 1}, 1, is_unlisted});
+    (is_unlisted ? unlisted : stretches)
+        .push_back({key.train, key.attempt, {0, 1}, 1, is_unlisted});
   }
   std::ranges::sort(stretches, {}, &PieceStretch::first);
   // Storage also keeps other attempts at a train.
-  std::erase_if(unlisted,
-                [&](const PieceStretch& it) { return find_stretch(stretches, it.first()) != nullptr; });
+  std::erase_if(unlisted, [&](const PieceStretch& it) {
+    return find_stretch(stretches, it.first()) != nullptr;
+  });
   stretches.insert(stretches.end(), unlisted.begin(), unlisted.end());
   std::ranges::stable_sort(stretches, {}, &PieceStretch::first);
   return stretches;

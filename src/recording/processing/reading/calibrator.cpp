@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <limits>
-#include <stdexcept>
 #include <map>
+#include <stdexcept>
 #include <string>
 
 #include "processing/calibration/constants.h"
@@ -136,7 +136,8 @@ Bytes Calibrator::count_photons(const Bytes& piece) const {
     }
   }
   std::map<std::uint32_t, std::string> annexes;
-  for (const auto& [train, annex] : read_annexes(piece, *index).value_or(std::map<std::uint32_t, Annex>{})) {
+  for (const auto& [train, annex] :
+       read_annexes(piece, *index).value_or(std::map<std::uint32_t, Annex>{})) {
     const auto own = std::ranges::equal_range(index->chunks, train, {}, &Chunk::train);
     annexes[train] = make_annex(annex.notes, originals(piece, own, annex.notes.audited));
   }

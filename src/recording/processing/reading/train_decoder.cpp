@@ -57,7 +57,8 @@ void decode_train(const TrainPieces& train, std::span<Pixel> out, unsigned threa
         }
         continue;
       }
-      const auto chunks = chunks_at(*piece, train.offsets.empty() ? 0 : train.offsets[slot], train.positions.subspan(first, count));
+      const auto chunks = chunks_at(*piece, train.offsets.empty() ? 0 : train.offsets[slot],
+                                    train.positions.subspan(first, count));
       if (!chunks) throw DamagedPiece(slot);
       const auto take = [&](std::size_t at, Planes planes) {
         put(slot, (*chunks)[at], planes, place(at));

@@ -2,19 +2,52 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/fields.h"
 
-// An annex is the size of the notes, the notes, and then the originals.
+// A train's annex is the size of the notes, the notes, and then the originals. A block's is
+// kOfBlock, and then for each train its offset, the size of its annex, and that annex.
 namespace trainline {
 namespace {
 
-using NotesSize = std::uint32_t;
+constexpr std::uint32_t kOfBlock = UINT32_MAX;
 
 bool is_well_formed(const FrameNotes& notes) {
   return (notes.counts.empty() || notes.counts.size() == notes.reasons.size()) &&
          std::ranges::is_sorted(notes.spots, {}, &Spot::position) &&
          (notes.spots.empty() || notes.spots.back().position < notes.reasons.size());
+}
+
+void append_number(std::string& to, std::uint32_t number) {
+  to.append(reinterpret_cast<const char*>(&number), sizeof number);
+}
+
+std::optional<std::uint32_t> take_number(std::string_view& rest) {
+  std::uint32_t number = 0;
+  if (rest.size() < sizeof number) return std::nullopt;
+  std::memcpy(&number, rest.data(), sizeof number);
+  rest.remove_prefix(sizeof number);
+  return number;
+}
+
+// Takes a size, and then so many bytes.
+std::optional<std::string_view> take_sized(std::string_view& rest) {
+  const std::optional<std::uint32_t> size = take_number(rest);
+  if (!size || rest.size() < *size) return std::nullopt;
+  return std::exchange(rest, rest.substr(*size)).substr(0, *size);
+}
+
+std::optional<Annex> read_annex_of_train(const Bytes& piece, std::string_view rest) {
+  const std::optional<std::string_view> fields = take_sized(rest);
+  std::optional<FrameNotes> notes = fields ? from_fields<FrameNotes>(*fields) : std::nullopt;
+  if (!notes || !is_well_formed(*notes)) return std::nullopt;
+  if (rest.empty()) return Annex{std::move(*notes)};
+
+  std::optional<PieceIndex> inner = read_piece_index(std::as_bytes(std::span(rest)), rest.size());
+  if (!inner) return std::nullopt;
+  for (Chunk& chunk : inner->chunks) chunk.offset += rest.data() - piece.text().data();
+  return Annex{std::move(*notes), std::move(inner->chunks)};
 }
 
 }  // namespace
@@ -30,28 +63,43 @@ std::size_t max_annex_bytes(const Shape& shape) {
 
 std::string make_annex(const FrameNotes& notes, const Bytes& originals) {
   const std::string fields = to_fields(notes);
-  const NotesSize size = fields.size();
-  return std::string(reinterpret_cast<const char*>(&size), sizeof size)
-      .append(fields)
-      .append(originals.text());
+  std::string annex;
+  append_number(annex, fields.size());
+  return annex.append(fields).append(originals.text());
+}
+
+std::string join_annexes(const std::map<std::uint32_t, std::string>& by_train) {
+  if (by_train.empty()) return {};
+  if (by_train.rbegin()->first == 0) return by_train.at(0);
+  std::string all;
+  append_number(all, kOfBlock);
+  for (const auto& [offset, annex] : by_train) {
+    append_number(all, offset);
+    append_number(all, annex.size());
+    all += annex;
+  }
+  return all;
+}
+
+std::optional<std::map<std::uint32_t, Annex>> read_annexes(const Bytes& piece,
+                                                           const PieceIndex& index) {
+  std::map<std::uint32_t, Annex> all;
+  const auto add = [&](std::optional<std::uint32_t> offset, std::optional<std::string_view> bytes) {
+    std::optional<Annex> annex = bytes ? read_annex_of_train(piece, *bytes) : std::nullopt;
+    return offset && annex && all.emplace(*offset, std::move(*annex)).second;
+  };
+  const std::string_view whole = index.annex_in(piece).text();
+  std::string_view rest = whole;
+  if (take_number(rest) != kOfBlock) return add(0, whole) ? std::optional(all) : std::nullopt;
+  do {
+    const std::optional<std::uint32_t> offset = take_number(rest);
+    if (!add(offset, take_sized(rest))) return std::nullopt;
+  } while (!rest.empty());
+  return all;
 }
 
 std::optional<Annex> read_annex(const Bytes& piece, const PieceIndex& index) {
-  std::string_view rest = index.annex_in(piece).text();
-  NotesSize size = 0;
-  if (rest.size() < sizeof size) return std::nullopt;
-  std::memcpy(&size, rest.data(), sizeof size);
-  rest.remove_prefix(sizeof size);
-  if (rest.size() < size) return std::nullopt;
-  std::optional<FrameNotes> notes = from_fields<FrameNotes>(rest.substr(0, size));
-  if (!notes || !is_well_formed(*notes)) return std::nullopt;
-  rest.remove_prefix(size);
-  if (rest.empty()) return Annex{std::move(*notes)};
-
-  std::optional<PieceIndex> inner = read_piece_index(std::as_bytes(std::span(rest)), rest.size());
-  if (!inner) return std::nullopt;
-  for (Chunk& chunk : inner->chunks) chunk.offset += rest.data() - piece.text().data();
-  return Annex{std::move(*notes), std::move(inner->chunks)};
+  return read_annex_of_train(piece, index.annex_in(piece).text());
 }
 
 }  // namespace trainline

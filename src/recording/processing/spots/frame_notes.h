@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -27,11 +29,18 @@ std::size_t max_annex_bytes(const Shape& shape);
 // `originals` is a piece of the audited frames as they were read out, or empty.
 std::string make_annex(const FrameNotes& notes, const Bytes& originals);
 
+// The annex of a block, from those of its trains, by their offsets. Empty if there are none.
+std::string join_annexes(const std::map<std::uint32_t, std::string>& by_train);
+
 struct Annex {
   FrameNotes notes;
   std::vector<Chunk> originals;  // Their offsets are in the whole piece.
 };
-// Nothing if the piece has none, or a malformed one.
+// By the trains' offsets, so a single train's is at 0. Nothing if the piece has no annex, or a
+// malformed one.
+std::optional<std::map<std::uint32_t, Annex>> read_annexes(const Bytes& piece,
+                                                           const PieceIndex& index);
+// That of a single train.
 std::optional<Annex> read_annex(const Bytes& piece, const PieceIndex& index);
 
 }  // namespace trainline
