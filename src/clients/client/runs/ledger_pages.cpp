@@ -2,17 +2,22 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "client/runs/run_facts.h"
 
 namespace trainline {
 namespace {
 
-constexpr std::size_t kReadAhead = 64;
+constexpr std::size_t kMostPagesAhead = 64;
+constexpr std::size_t kTrainsAhead = 1 << 16;
 
 }  // namespace
 
 std::optional<LedgerPage> LedgerPages::next() {
-  while (reads_.size() < kReadAhead && next_ + reads_.size() < end_) {
+  const std::size_t ahead = std::clamp<std::size_t>(
+      kTrainsAhead / session_.run(run_).settings.trains_per_file, 2, kMostPagesAhead);
+  while (reads_.size() < ahead && next_ + reads_.size() < end_) {
     const auto range = static_cast<std::uint32_t>(next_ + reads_.size());
     const auto read = [&session = session_, run = run_, range](auto done) {
       session.reader().ledger(session.run(run), range, std::move(done));
@@ -31,9 +36,9 @@ std::string describe_unreadable_ledger(const Run& run, std::uint32_t range) {
 }
 
 Session::Step ledger_before_step(Session& session, RunId id, TrainId end, std::uint64_t most,
-                                 LedgerBlock& verdicts) {
+                                 LedgerRows& rows) {
   const auto pages = std::make_shared<std::optional<LedgerPages>>();
-  return [&session, &verdicts, id, end, most, pages, first = TrainId{}]() mutable {
+  return [&session, &rows, id, end, most, pages, first = TrainId{}]() mutable {
     const Run& run = session.run(id);
     if (!*pages) {
       end = std::min(end, run.newest_decided + 1);
@@ -46,8 +51,11 @@ Session::Step ledger_before_step(Session& session, RunId id, TrainId end, std::u
         throw ClientError(ClientError::Kind::failed,
                           describe_unreadable_ledger(run, page->range.index));
       }
-      for (Verdict& verdict : *page->verdicts) {
-        if (verdict.train >= first && verdict.train < end) verdicts.push_back(std::move(verdict));
+      std::erase_if(*page->verdicts, [&](const Verdict& it) {
+        return it.train >= end || it.train + it.block.count * run.step() < first;
+      });
+      for (LedgerRow& row : rows_of(*page->verdicts, run.step())) {
+        if (row.train >= first && row.train < end) rows.push_back(std::move(row));
       }
     }
     return (*pages)->finished();

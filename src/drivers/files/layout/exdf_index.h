@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "catalog/keys.h"
 #include "catalog/run_labels.h"
 #include "catalog/run_settings.h"
+#include "files/layout/slab.h"
 
 namespace trainline {
 
@@ -34,9 +36,11 @@ using TriggerTimes = std::map<TrainId, WallTime>;
 void create_view(hid_t group, const char* name, hid_t type, std::span<const hsize_t> extent,
                  hid_t properties);
 
-// Writes the groups METADATA and INDEX, which every EXDF file has.
+// Writes the groups METADATA and INDEX, which every EXDF file has. With a `slab`, these are only
+// some of its trains.
 void write_exdf_index(hid_t file, RangeKey sequence, const RunSettings& run,
                       const RunLabels& labels, const std::vector<std::uint64_t>& trains,
-                      const TriggerTimes& times, const std::vector<ExdfSource>& sources);
+                      const TriggerTimes& times, const std::vector<ExdfSource>& sources,
+                      std::optional<Slab> slab = std::nullopt);
 
 }  // namespace trainline

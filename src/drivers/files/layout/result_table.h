@@ -4,16 +4,22 @@
 
 #include <functional>
 
+#include "catalog/ledger_row.h"
 #include "catalog/run.h"
+#include "files/layout/slab.h"
 #include "files/layout/table_form.h"
 
 namespace trainline {
 
 // The column missingModules, with a bit for each module. A row has two words if one is too few.
-void write_missing_modules(hid_t group, const Run& run, const LedgerBlock& verdicts,
-                           const std::function<ModuleSet(const Verdict&)>& present);
+void write_missing_modules(hid_t group, const Run& run, const LedgerRows& rows, Slab slab,
+                           const std::function<ModuleSet(const LedgerRow&)>& present);
 
-// Fills `group` with each train's result and tuning, one row a verdict. Hold hdf5::lock().
-void write_results(hid_t group, const Run& run, const LedgerBlock& verdicts, TableForm& form);
+// Adds the regions and stages of these rows.
+void widen_for_results(TableForm& form, const Run& run, const LedgerRows& rows);
+
+// Fills `group` with each train's result and tuning. Hold hdf5::lock().
+void write_results(hid_t group, const Run& run, const LedgerRows& rows, Slab slab,
+                   const TableForm& form);
 
 }  // namespace trainline
