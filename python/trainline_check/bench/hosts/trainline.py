@@ -78,6 +78,7 @@ class _Operator:
         self._step, self._hall = step, hall
         self._began = time.time()
         self._ready_s = 0.0
+        self._dark_usable_s: float | None = None
         self._run: Recording | None = None
         self._before: dict[str, Json] = {}
         self._share_bytes_per_s = 0.0
@@ -89,7 +90,9 @@ class _Operator:
         """Returns a run of one train, from which `fetch` gets the offsets quickly."""
         hall = self._hall
         hall.await_up()
-        self._hall.record_when_ready("--dark", "--trains", self._step.options.dark_trains).wait()
+        dark = hall.record_when_ready("--dark", "--trains", self._step.options.dark_trains)
+        dark.wait()
+        self._dark_usable_s = dark.finished_after_s
         sample = self._hall.record_when_ready("--processing", "offset", "--trains", 1)
         sample.wait()
         self._share_bytes_per_s = share_bytes_per_s(hall.spec, sample)
@@ -117,6 +120,7 @@ class _Operator:
         complete, partial, lost = run.history.outcomes_heard().values()
         rows = [row for _, row in sorted(run.history.heard().items())]
         flaws = Counter(f"{r.outcome}: {r.reason}" for r in rows if r.outcome != "complete")
+        saved = self._hall.cli("run", "show", run.run).one()["stored_bytes"]
         self.figures = Figures(
             shape=spec.shape,
             rate_hz=spec.rate_hz,
@@ -135,6 +139,8 @@ class _Operator:
                 "parkings": growth(self._before, after, "parkings"),
                 **flaws,
                 "ready_after_s": self._ready_s,
+                "dark_usable_after_s": self._dark_usable_s,
+                "sent_per_byte_saved": _sent_by_frontends(self._before, after) / max(saved, 1),
                 "first_trigger_at": run.trigger_of(run.first),
             },
         )
@@ -185,6 +191,15 @@ class _Operator:
         worst = sorted(rows, key=lambda row: (row.outcome != "complete", row.latency_s))
         traces = (cli("trace", run.run, r.train_id, as_json=False) for r in worst[-_TRACED_TRAINS:])
         (folder / "traces.txt").write_text("\n".join(trace.text for trace in traces))
+
+
+def _sent_by_frontends(before: dict[str, Json], after: dict[str, Json]) -> float:
+    def bulk(status: dict[str, Json]) -> dict[str, float]:
+        nodes = {name: it for name, it in status.items() if it["role"] == "frontend"}
+        return {name: it["bulk"]["sent_bytes"] for name, it in nodes.items() if "bulk" in it}
+
+    was = bulk(before)
+    return sum(sent - was[name] for name, sent in bulk(after).items() if name in was)
 
 
 def _check_own_files(step: Step, mine: OwnHall, run: Json, sample_run: int) -> dict[str, Json]:
