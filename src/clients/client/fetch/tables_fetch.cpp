@@ -66,7 +66,7 @@ class TablesFetch final : public BatchFetch {
         if (!page) return false;
         range_ = page->range.index;
         if (!page->verdicts) return is_unreadable_ = true;
-        std::ranges::move(*page->verdicts, std::back_inserter(verdicts_));
+        ledger_->add(*page->verdicts);
         if (run().unread == run().first) continue;
         pending_readings_.emplace(session_, [this](auto done) {
           session_.reader().readings(run(), range_, std::move(done));
@@ -82,12 +82,13 @@ class TablesFetch final : public BatchFetch {
     return true;
   }
 
-  // True when the arrays so far take little memory.
+  // True when the arrays and the ledger so far take little memory.
   bool make_room() {
     if (flushed_.idle()) {
-      if (!arrays_->wants_flush()) return true;
-      flushed_.start(session_.host(), [arrays = arrays_, folder = folder()] {
+      if (!arrays_->wants_flush() && !ledger_->wants_flush()) return true;
+      flushed_.start(session_.host(), [arrays = arrays_, ledger = ledger_, folder = folder()] {
         arrays->flush(folder);
+        ledger->flush(folder);
         return true;
       });
     }
@@ -101,20 +102,20 @@ class TablesFetch final : public BatchFetch {
     part.settings = context().settings();
     part.first = batch().first;
     part.last = batch().last;
-    std::erase_if(verdicts_, [&](const Verdict& verdict) { return !part.contains(verdict.train); });
     TableForm form = has_neighbours() ? context().table_form.value_or(TableForm{}) : TableForm{};
     written_.start(session_.host(), [folder = folder(), part = std::move(part),
-                                     sequence = batch().sequence, verdicts = std::move(verdicts_),
+                                     sequence = batch().sequence, ledger = ledger_,
                                      readings = std::move(readings_), arrays = arrays_,
                                      form = std::move(form),
                                      steps = steps_among(run(), batch().first, batch().last)] {
       Tables tables{.form = form};
       if (!readings.empty()) {
         tables.files.push_back(
-            export_readings(folder, part, readings, *arrays, sequence, tables.form, verdicts));
+            export_readings(folder, part, readings, *arrays, sequence, tables.form, *ledger));
       }
       arrays->clear();
-      tables.files.push_back(export_ledger(folder, part, verdicts, sequence, tables.form, steps));
+      tables.files.push_back(export_ledger(folder, part, *ledger, sequence, tables.form, steps));
+      ledger->clear();
       return tables;
     });
   }
@@ -124,7 +125,7 @@ class TablesFetch final : public BatchFetch {
   std::uint32_t range_ = 0;  // Of the last page.
   std::optional<StubbornRead<std::vector<Readings>>> pending_readings_;
   bool is_unreadable_ = false;
-  LedgerBlock verdicts_;
+  std::shared_ptr<LedgerSpill> ledger_ = std::make_shared<LedgerSpill>();
   std::vector<Readings> readings_;
   std::shared_ptr<ArraySpill> arrays_ = std::make_shared<ArraySpill>();
   DiskWork<bool> flushed_;

@@ -44,6 +44,16 @@ void write_metadata(hid_t file, RangeKey sequence, const RunLabels& labels,
   hdf5::write_texts(create_group(metadata, "auxiliarySources"), kReduction, reductions);
 }
 
+void write_provenance(hid_t file, const RunSettings& run) {
+  hdf5::set_attribute(file, "trainline_version", TRAINLINE_VERSION);
+  hdf5::set_attribute(file, "identified_by", std::string(name_of(run.identified_by)).c_str());
+  hdf5::set_attribute(file, "checked_by", std::string(name_of(run.checked_by)).c_str());
+  if (run.arrival_tolerance != 0ns) {
+    hdf5::set_attribute(file, "arrival_tolerance_s", to_seconds(run.arrival_tolerance));
+  }
+  if (has_unverified_trains(run)) hdf5::set_attribute(file, "unverified", 1U);
+}
+
 }  // namespace
 
 // If it had no attribute, EXtra-data would look for its units in a file that is named ".".
@@ -56,15 +66,13 @@ void create_view(hid_t group, const char* name, hid_t type, std::span<const hsiz
 
 void write_exdf_index(hid_t file, RangeKey sequence, const RunSettings& run,
                       const RunLabels& labels, const std::vector<std::uint64_t>& trains,
-                      const TriggerTimes& times, const std::vector<ExdfSource>& sources) {
-  hdf5::set_attribute(file, "trainline_version", TRAINLINE_VERSION);
-  hdf5::set_attribute(file, "identified_by", std::string(name_of(run.identified_by)).c_str());
-  hdf5::set_attribute(file, "checked_by", std::string(name_of(run.checked_by)).c_str());
-  if (run.arrival_tolerance != 0ns) {
-    hdf5::set_attribute(file, "arrival_tolerance_s", to_seconds(run.arrival_tolerance));
+                      const TriggerTimes& times, const std::vector<ExdfSource>& sources,
+                      std::optional<Slab> slab) {
+  const Slab rows = slab.value_or(Slab{.total = trains.size()});
+  if (rows.first == 0) {
+    write_provenance(file, run);
+    write_metadata(file, sequence, labels, sources);
   }
-  if (has_unverified_trains(run)) hdf5::set_attribute(file, "unverified", 1U);
-  write_metadata(file, sequence, labels, sources);
   std::vector<std::uint64_t> timestamps;
   for (const std::uint64_t train : trains) {
     const auto own = times.find(TrainId{train});
@@ -72,16 +80,16 @@ void write_exdf_index(hid_t file, RangeKey sequence, const RunSettings& run,
     timestamps.push_back(time.time_since_epoch().count());
   }
   const Handle index = create_group(file, "INDEX");
-  write_array(index, "trainId", trains);
-  write_array(index, "timestamp", timestamps);
+  rows.write(index, "trainId", trains);
+  rows.write(index, "timestamp", timestamps);
   // EXtra-data calls a train with the flag 0 suspect.
-  write_array(index, "flag",
-              std::vector<std::int32_t>(trains.size(), has_unverified_trains(run) ? 0 : 1));
-  write_array(index, "origin", std::vector<std::int32_t>(trains.size(), -1));
+  rows.write(index, "flag",
+             std::vector<std::int32_t>(trains.size(), has_unverified_trains(run) ? 0 : 1));
+  rows.write(index, "origin", std::vector<std::int32_t>(trains.size(), -1));
   for (const ExdfSource& source : sources) {
     const Handle group = create_group(index, source.name);
-    write_array(group, "first", source.first);
-    write_array(group, "count", source.count);
+    rows.write(group, "first", source.first);
+    rows.write(group, "count", source.count);
   }
 }
 
