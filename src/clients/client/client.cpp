@@ -1,3 +1,4 @@
+#include "catalog/run_queue.h"
 #include "client/client.h"
 
 #include <fmt/format.h>
@@ -260,7 +261,8 @@ std::optional<Run> Client::stop_run(std::optional<RunId> run) const {
   RunId stopped{};
   call.perform_for_good({session.sync(kChangePatience), stop_step(session, run, stopped),
                          session.catch_up(kReadPatience)});
-  return stopped == RunId{} ? std::nullopt : std::optional(session.run(stopped));
+  if (stopped == RunId{}) return std::nullopt;
+  return run ? session.run(stopped) : head_of_stopped_queue(session.catalog(), session.run(stopped));
 }
 
 std::optional<ConstantsReport> Client::constants() const {

@@ -73,6 +73,7 @@ Json run_json(const Run& run, std::span<const Run> tracks) {
       {"sample", labels.sample.empty() ? Json() : Json(labels.sample)},
       {"proposal", labels.proposal == 0 ? Json() : Json(labels.proposal)},
       {"comment", labels.comment.empty() ? Json() : Json(labels.comment)},
+      {"metadata", Json::parse(metadata_json(labels))},
   };
 }
 
