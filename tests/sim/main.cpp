@@ -154,6 +154,8 @@ int main(int argc, char** argv) {
       "--triggers", [&] { options.focus = Focus::triggers; },
       "Play only detectors with IDs, counters and clocks of their own");
   app.add_flag_callback(
+      "--queues", [&] { options.focus = Focus::queues; }, "Queue further runs behind each");
+  app.add_flag_callback(
       "--sources", [&] { options.focus = Focus::sources; }, "Play only halls with further sources");
   CLI11_PARSE(app, argc, argv);
   return play(options);

@@ -144,6 +144,7 @@ class Scenario {
 
   Result play(Focus focus) {
     is_amid_faults_ = focus == Focus::outages;
+    queues_runs_ = focus == Focus::queues;
     slow_builders_ports();
     if (focus == Focus::machines) {
       for (Disk& disk : hall_.disks) disk.drives = random_.between(1, 4);
@@ -476,9 +477,25 @@ class Scenario {
     start(request);
     if (world_.failed()) return;
     if (request.keep != Keep::all && random_.percent(60)) retune_during(trains);
+    if (queues_runs_ && request.trains && !request.dark) queue_behind(request);
     if (!stopped) return;
     hall_.wait(random_.between(0s, hall_.config.detector.beat.period * trains + 400ms));
     stop();
+  }
+
+  void queue_behind(StartRequest request) {
+    request.may_queue = true;
+    for (unsigned more = random_.between(1, 5); more > 0 && !world_.failed(); --more) {
+      request.trains = random_.pick({1U, 2U, 5U, 12U});
+      start(request);
+      const Run* run = hall_.catalog().find(hall_.catalog().newest_run());
+      if (run == nullptr || !run->was_queued) continue;
+      const Run* ahead = hall_.catalog().find(RunId{raw(run->id) - 1});
+      if (ahead != nullptr && ahead->end_cause == EndCause::none &&
+          ahead->last != run->first - run->step()) {
+        world_.fail("run {} was queued, but does not follow the one before", raw(run->id));
+      }
+    }
   }
 
   // A start may be refused while the hall is in trouble, but not for ever.
@@ -673,6 +690,7 @@ class Scenario {
   std::vector<ControlBackup> control_backups_;
   bool erased_ = false;
   bool is_overruled_ = false;  // That ends the scenario.
+  bool queues_runs_ = false;
   bool is_amid_faults_ = false;
 };
 

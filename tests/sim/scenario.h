@@ -23,6 +23,7 @@ enum class Focus : std::uint8_t {
   machines,  // Only halls whose storage nodes share machines.
   triggers,  // Only detectors with IDs, counters and clocks of their own.
   sources,   // Only halls with further sources, whose programs have faults of their own.
+  queues,    // Runs have others queued behind them.
 };
 
 // Draws a hall, its runs and its faults from the seed, and plays them out.

@@ -1,5 +1,5 @@
-#include "catalog/run_queue.h"
 #include "client/client.h"
+#include "catalog/run_queue.h"
 
 #include <fmt/format.h>
 
@@ -262,7 +262,8 @@ std::optional<Run> Client::stop_run(std::optional<RunId> run) const {
   call.perform_for_good({session.sync(kChangePatience), stop_step(session, run, stopped),
                          session.catch_up(kReadPatience)});
   if (stopped == RunId{}) return std::nullopt;
-  return run ? session.run(stopped) : head_of_stopped_queue(session.catalog(), session.run(stopped));
+  return run ? session.run(stopped)
+             : head_of_stopped_queue(session.catalog(), session.run(stopped));
 }
 
 std::optional<ConstantsReport> Client::constants() const {

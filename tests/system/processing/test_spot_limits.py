@@ -4,6 +4,7 @@ import h5py
 import numpy as np
 import science
 from measured import MEASURED, needs_measured
+
 from processing.test_spots import REASONS, flat_constants, noted
 
 ICE = (3.895, 3.669, 3.440, 2.671, 2.249, 2.072, 1.948, 1.918, 1.883)  # Its strong rings, in Å.
@@ -63,7 +64,11 @@ def test_the_search_leaves_out_what_it_is_told_to_and_the_files_keep_it(rig, tmp
 
     def outcome(*tuning):
         data = searched(hall, tmp_path, *tuning)
-        return list(REASONS[noted(data, 0, "frames.reason")]), noted(data, 0, "frames.spots")[0], data
+        return (
+            list(REASONS[noted(data, 0, "frames.reason")]),
+            noted(data, 0, "frames.spots")[0],
+            data,
+        )
 
     assert outcome("--spots", 16)[0] == ["hit", "hit"]
     assert outcome("--ice-rings")[:2] == (["hit", "blank"], middles.sum())

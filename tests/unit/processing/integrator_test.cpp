@@ -32,12 +32,15 @@ TEST(Integrator, TwoModulesAddUpToWhatPyFaiGivesForTheWholeDetector) {
           frame.push_back(static_cast<std::int16_t>((row * 7 + col * 13) % 101 + row));
         }
       }
-      sums += Integrator(shape, place_module(geometry, shape, module), binning, masked).integrate(frame);
+      sums += Integrator(shape, place_module(geometry, shape, module), binning, masked)
+                  .integrate(frame);
     }
     return sums.intensity();
   };
-  EXPECT_THAT(intensity({}), Pointwise(DoubleNear(0.01), {186.921, 196.886, 204.695, 193.371, 167.833, 121.365}));
-  EXPECT_THAT(intensity(0.9), Pointwise(DoubleNear(0.01), {189.238, 201.927, 215.077, 212.762, 186.304, 137.543}));
+  EXPECT_THAT(intensity({}),
+              Pointwise(DoubleNear(0.01), {186.921, 196.886, 204.695, 193.371, 167.833, 121.365}));
+  EXPECT_THAT(intensity(0.9),
+              Pointwise(DoubleNear(0.01), {189.238, 201.927, 215.077, 212.762, 186.304, 137.543}));
 }
 
 template <class Pixel>
@@ -58,7 +61,8 @@ void expect_the_sums_of_a_plain_loop(const Shape& shape, const Binning& binning,
     const double q = 4 * std::numbers::pi * std::sin(angle / 2);
     if (is_masked) masked.push_back(pixel);
     if (is_masked || frame[pixel] == no_value || q < binning.q_min || q >= binning.q_max) return;
-    const auto bin = static_cast<std::size_t>((q - binning.q_min) / (binning.q_max - binning.q_min) * binning.bins);
+    const auto bin = static_cast<std::size_t>((q - binning.q_min) /
+                                              (binning.q_max - binning.q_min) * binning.bins);
     wanted.signal[bin] += frame[pixel];
     wanted.weight[bin] += std::pow(std::cos(angle), 3);
     ++wanted.pixels[bin];
@@ -81,7 +85,9 @@ TEST(Integrator, GivesTheSumsOfAPlainLoopWhateverTheSizeBinsAndMask) {
   }
 }
 
-TEST(Integrator, ABinWithNoPixelsIsUnknown) { EXPECT_TRUE(std::isnan(RadialSums(1).intensity()[0])); }
+TEST(Integrator, ABinWithNoPixelsIsUnknown) {
+  EXPECT_TRUE(std::isnan(RadialSums(1).intensity()[0]));
+}
 
 }  // namespace
 }  // namespace trainline
