@@ -12,6 +12,7 @@
 #include "config/file_length.h"
 #include "config/roster.h"
 #include "control/placement/room_forecast.h"
+#include "control/runs/armed_runs.h"
 #include "control/runs/beam.h"
 #include "control/runs/clock_step.h"
 #include "control/runs/constants_admission.h"
@@ -146,7 +147,8 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
   const Run* dark = dark_in_use(catalog, config.detector.shape);
   const bool has_offsets =
       dark != nullptr && modules_without_dark(*dark).size() < config.detector.shape.modules;
-  const Processing processing = request.processing.value_or(
+  // A counter's raw frames are photons.
+  const Processing processing = config.detector.shape.counts_photons ? Processing::raw : request.processing.value_or(
       request.dark || !has_offsets ? Processing::raw : Processing::offset);
   RunSettings settings{.shape = config.detector.shape,
                        .beat = config.detector.beat,
@@ -204,6 +206,7 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
     return Objection{final,
                      "the hall was started with another [detector] than this configuration has"};
   }
+  if (auto objection = misfit_of_detector(config.detector, request)) return objection;
   if (auto step = clocks_stepped_back(catalog, view)) return Objection{for_now, std::move(*step)};
   const Beam beam(config, view);
   if (std::string cause = beam.hindrance(); !cause.empty()) {

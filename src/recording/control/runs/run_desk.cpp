@@ -6,6 +6,7 @@
 #include "catalog/run_queue.h"
 #include "catalog/trigger_time.h"
 #include "control/runs/admission.h"
+#include "control/runs/armed_runs.h"
 #include "control/runs/beam.h"
 #include "control/runs/constants_admission.h"
 #include "control/runs/pulse_admission.h"
@@ -192,6 +193,7 @@ std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
   const Run* ahead = start.may_queue ? catalog.triggering_at(view_.hall_time()) : nullptr;
   const bool is_queued = ahead != nullptr && ahead->last && *ahead->last + ahead->step() >= first;
   if (is_queued) first = *ahead->last + ahead->step();
+  if (settings.is_armed()) first = arm(settings, catalog, start.first_train, view_.hall_time());
   std::optional<TrainId> last;
   if (start.trains) last = first + (*start.trains - 1) * settings.beat.step;
   propose(request, {StartRun{id, settings, first, last, tuning_horizon(settings.beat, first), true,

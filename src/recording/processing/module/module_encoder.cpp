@@ -9,6 +9,7 @@
 #include "processing/calibration/constants.h"
 #include "processing/calibration/stage_correction.h"
 #include "processing/codec/chunk_decoder.h"
+#include "processing/plain/plain_encoder.h"
 #include "processing/reading/calibrator.h"
 #include "processing/spots/frame_notes.h"
 #include "processing/spots/spot_finder.h"
@@ -51,7 +52,7 @@ struct Basis {
 
 std::uint32_t ModuleRecipe::basis() const {
   Basis all{form, constants_crc, conversion};
-  if (constants_crc) {
+  if (constants_crc || shape.counts_photons) {
     all.lit_photons = tuning.lit_photons;
     all.regions = tuning.regions;
     all.spots_on = spots_on;
@@ -72,7 +73,19 @@ ModuleRecipe ModuleRecipe::unjudged() const {
           .judges = false};
 }
 
+void list_spots(FoundSpots found, const ModuleRecipe& recipe, unsigned position, FrameSummary& summary) {
+  summary.doubt = found.doubt;
+  summary.spot_count = found.spots.size();
+  keep_strongest(found.spots, most_listed_spots(recipe.shape));
+  summary.spots = std::move(found.spots);
+  for (Spot& spot : summary.spots) {
+    spot.position = position;
+    spot.module = recipe.module;
+  }
+}
+
 struct ModuleEncoder::Tools {
+  std::optional<PlainEncoder> plain;  // It then does all the work.
   std::optional<Corrector> corrector;
   std::optional<SpotSearch> spots;
 };
@@ -88,9 +101,13 @@ class ModuleEncoder::Job {
   void add(const ReadFrames& stretch, EncodedFrames& out, std::span<std::int16_t> corrected = {}) {
     const std::size_t pixels = corrected.empty() ? 0 : recipe_.shape.frame_pixels();
     unsigned position = stretch.first;
-    for (const auto& [words, cell, mode] : stretch.frames) {
-      frames_.push_back({stretch.train, position, words.span(), cell, mode,
-                         corrected.subspan(position * pixels, pixels), &out});
+    for (const ReadFrame& frame : stretch.frames) {
+      if (tools_.plain) {
+        tools_.plain->add(frame, position, encodes_, out);
+      } else {
+        frames_.push_back({stretch.train, position, frame.words.span(), frame.cell, frame.mode,
+                           corrected.subspan(position * pixels, pixels), &out});
+      }
       ++position;
     }
   }
@@ -176,15 +193,7 @@ class ModuleEncoder::Job {
     summary.is_unmeasured = !corrector.fits(pulse.cell, frame.mode) ||
                             (maps && maps->is_mostly_blind(recipe_.shape, pulse.cell, frame.mode));
     if (summary.is_unmeasured || !tools_.spots) return;
-    FoundSpots found = tools_.spots->find(frame.words, pulse, frame.mode, sums, counts);
-    summary.doubt = found.doubt;
-    summary.spot_count = found.spots.size();
-    keep_strongest(found.spots, most_listed_spots(recipe_.shape));
-    summary.spots = std::move(found.spots);
-    for (Spot& spot : summary.spots) {
-      spot.position = frame.position;
-      spot.module = recipe_.module;
-    }
+    list_spots(tools_.spots->find(frame.words, pulse, frame.mode, sums, counts), recipe_, frame.position, summary);
   }
 
   void encode(const Frame& frame, std::span<const std::byte> words, FrameSummary& summary) {
@@ -241,7 +250,7 @@ ModuleEncoder::ModuleEncoder(ModuleRecipe recipe, Bytes constants)
     : recipe_(std::move(recipe)),
       constants_(recipe_.constants_crc ? std::move(constants) : Bytes{}),
       basis_(recipe_.basis()),
-      is_calibrated_(!constants_.empty() && has_dark_frames(recipe_.shape, constants_)) {
+      is_calibrated_(constants_.empty() ? recipe_.shape.counts_photons : has_dark_frames(recipe_.shape, constants_)) {
   check(constants_.empty() != recipe_.constants_crc.has_value() &&
             (recipe_.form == Processing::raw || !constants_.empty()),
         "a recipe has its constants");
@@ -257,6 +266,7 @@ std::size_t ModuleEncoder::segment_bytes(const Shape& shape) {
 const ModuleEncoder::Tools& ModuleEncoder::tools() const {
   std::call_once(tools_made_, [this] {
     auto tools = std::make_unique<Tools>();
+    if (!recipe_.shape.takes_constants()) tools->plain.emplace(recipe_);
     if (recipe_.judges && !constants_.empty()) {
       const Corrector& corrector =
           tools->corrector.emplace(recipe_.shape, recipe_.module, constants_, recipe_.form,
@@ -330,6 +340,12 @@ std::optional<std::vector<ReadFrame>> ModuleEncoder::decode(const ModulePiece& p
 
   const std::size_t words = recipe_.shape.frame_words();
   std::vector<ReadFrame> frames(chunks.size());
+  if (!recipe_.shape.takes_constants()) {
+    std::ranges::transform(chunks, frames.begin(), [&](const Chunk& it) {
+      return ReadFrame{{}, it.named_cell, it.mode, piece.bytes.slice(it.offset, it.size)};
+    });
+    return frames;
+  }
   const auto take = [&](std::size_t at, Planes planes) {
     const Chunk& chunk = chunks[at];
     frames[at] = {{}, chunk.named_cell, chunk.mode};

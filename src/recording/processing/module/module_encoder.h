@@ -8,11 +8,14 @@
 #include <vector>
 
 #include "base/geometry.h"
+#include "base/image_series.h"
 #include "base/tuning.h"
 #include "processing/module/fragment.h"
 #include "processing/scattering/placed_module.h"
 
 namespace trainline {
+
+struct FoundSpots;
 
 // How one module's frames are corrected, measured and encoded.
 struct ModuleRecipe {
@@ -27,6 +30,7 @@ struct ModuleRecipe {
   std::uint32_t audited_per_million = 0;
   bool judges = true;  // Otherwise it measures nothing, and its form must be lossless.
   std::optional<PlacedModule> place;  // Only if the tuning limits the search by resolution.
+  std::optional<ImageSeries> series;
 
   // A checksum of all that decides the numbers in a summary. Only summaries that have the same may
   // be added up. It leaves out the thresholds for hits, which builders apply.
@@ -45,6 +49,7 @@ struct ReadFrame {
   Bytes words;
   std::optional<std::uint16_t> cell;  // The storage cell, if the detector named it.
   GainMode mode;
+  Bytes chunk;  // In place of the words, if a plain frame came as it is to be stored.
 };
 
 // Consecutive frames of one train.
@@ -53,6 +58,9 @@ struct ReadFrames {
   unsigned first = 0;  // The position of the first.
   std::span<const ReadFrame> frames;
 };
+
+// Notes in a frame's summary what the search has found.
+void list_spots(FoundSpots found, const ModuleRecipe& recipe, unsigned position, FrameSummary& summary);
 
 class Corrector;
 

@@ -3,14 +3,15 @@
 #include "base/crc.h"
 #include "base/panels.h"
 #include "processing/plain/plain_codec.h"
-#include "processing/spots/frame_notes.h"
 #include "processing/spots/spot_finder.h"
 
 namespace trainline {
 
 PlainEncoder::PlainEncoder(const ModuleRecipe& recipe)
     : recipe_(recipe), values_(recipe.shape, recipe.module, recipe.series) {
-  if (recipe.spots_on) unsearched_ = double_size_pixels(*recipe.spots_on, recipe.shape);
+  if (!recipe.spots_on || !recipe.shape.counts_photons) return;
+  chip_edges_ = double_size_pixels(*recipe.spots_on, recipe.shape);
+  left_out_.emplace(recipe.shape, recipe.module, recipe.tuning.spots, recipe.place);
 }
 
 void PlainEncoder::add(const ReadFrame& frame, unsigned position, bool encodes, EncodedFrames& out) const {
@@ -36,12 +37,13 @@ void PlainEncoder::judge(const ReadFrame& frame, unsigned position, FrameSummary
     return;
   }
   values_.measure(pixels, recipe_.tuning, summary);
-  if (!recipe_.spots_on) return;
+  if (!left_out_) return;
 
   thread_local std::vector<std::uint16_t> counts;
   counts.resize(shape.frame_pixels());
   values_.narrow(pixels, counts);
-  for (const std::size_t pixel : unsearched_) counts[pixel] = kUnknownCount;
+  for (const std::size_t pixel : chip_edges_) counts[pixel] = kUnknownCount;
+  left_out_->apply(counts);
   list_spots(find_spots(counts, shape.cols, recipe_.tuning.spots), recipe_, position, summary);
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
-#include <span>
+#include <optional>
+#include <vector>
 
 #include "processing/module/module_encoder.h"
 #include "processing/plain/plain_values.h"
+#include "processing/spots/search_mask.h"
 
 namespace trainline {
 
@@ -22,7 +24,8 @@ class PlainEncoder {
 
   const ModuleRecipe& recipe_;
   PlainValues values_;
-  std::vector<std::size_t> unsearched_;  // Pixels at the edges of chips.
+  std::vector<std::size_t> chip_edges_;  // These two are left out of the search for spots.
+  std::optional<SearchMask> left_out_;
 };
 
 }  // namespace trainline

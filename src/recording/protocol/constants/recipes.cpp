@@ -38,6 +38,7 @@ ModuleRecipe recipe_for(const RunSettings& settings, const Tuning& tuning, unsig
                       .conversion = settings.applied_conversion(),
                       .tuning = tuning,
                       .audited_per_million = settings.audited_per_million};
+  recipe.series = settings.series;
   if (settings.keep == Keep::spots) {
     recipe.spots_on = sensor_of(settings.geometry, settings.shape, settings.detector_name);
   }
