@@ -110,7 +110,9 @@ void Frontend::describe(nlohmann::json& status) {
                  {"sent_bytes", sent_bytes_},
                  {"source_cpu_s", digitizer_.source_cpu_seconds()}});
   for (const auto& [name, number] : digitizer_.source_figures().numbers) status[name] = number;
-  if (const std::optional<Sending> sending = digitizer_.sending()) {
+  if (const SeriesIntake* series = digitizer_.series()) {
+    status["images_kept_out"] = series->images_kept_out();
+  } else if (const std::optional<Sending> sending = digitizer_.sending()) {
     status["newest_train_id"] = raw(sending->newest.train);
     status["cells"] = sending->pattern.cells;
     status["high_gain"] = sending->mode.high_gain;
@@ -277,6 +279,7 @@ void Frontend::fill(Report& report) {
   report.frontend.complaint = digitizer_.complaint();
   report.frontend.sending = digitizer_.sending();
   report.frontend.progress = digitizer_.progress();
+  if (const SeriesIntake* series = digitizer_.series()) report.frontend.series = series->offer();
   report.frontend.constants = recipes_.constants().newest_loaded();
   report.frontend.log_index = mirror_.catalog().index();
   report.frontend.read_through = digitizer_.read_through();

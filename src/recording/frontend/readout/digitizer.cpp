@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 #include <ranges>
 
 #include "catalog/constants_coverage.h"
@@ -106,6 +107,7 @@ Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Duration patien
                        .encoded = std::bind_front(&Probation::add, &probation_)}),
       intake_(detector, [this, post = std::move(feed.post)] { post([this] { collect(); }); }),
       source_(std::move(feed.source)) {
+  if (detector.sends_series()) series_.emplace(detector, catalog, born_);
   started_after_ = newest_train();
   source_->start(intake_, demand_);
 }
@@ -113,7 +115,8 @@ Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Duration patien
 Duration Digitizer::advance() {
   state_demand();
   sort_waiting();
-  const Duration rest = source_->on_tick();
+  Duration rest = source_->on_tick();
+  if (series_) rest = std::min(rest, take_images(*series_));
   // The source speaks first, so that every train that it calls delivered is then collected.
   const SourceState state = source_->state();
   if (state.behind) behind_at_ = host_.now();
@@ -128,9 +131,21 @@ Duration Digitizer::advance() {
   return group.trains() > 1 && !demand_.windows.empty() ? std::min(rest, group.time()) : rest;
 }
 
+// It takes no more than can be encoded and kept, since the detector can keep the rest.
+Duration Digitizer::take_images(SeriesIntake& series) {
+  const std::size_t fitting = (std::min(buffer_.free_slots(), buffer_.slots()) + 1) / 2;
+  const std::size_t room = fitting - std::min(fitting, encoding_.trains().size());
+  for (auto& [key, train, arrived, is_time_doubtful] : series.advance(*source_, room, {host_.now(), clock_.now()})) {
+    take_into_run(key, std::move(train),
+                  {.triggered_at = arrived, .is_time_doubtful = is_time_doubtful || clock_.is_doubtful()});
+  }
+  return series.rest();
+}
+
 void Digitizer::on_peek(NodeId builder, const Peek& peek) {
   if (!catalog_.open_runs().empty()) return samples_.refuse(builder, peek);
   samples_.add(builder, peek);
+  if (series_) return samples_.answer(peek.train, series_->take_sample(peek.frames), {});
   for (const Waiting& waiting : waiting_ | std::views::values) {
     if (waiting.train.train == peek.train && !waiting.train.run) answer_peeks(waiting.train);
   }
@@ -170,6 +185,7 @@ bool Digitizer::has_passed(TrainKey train) const {
   if (found == shares_.end() || is_on_its_way(train)) return false;
   if (std::ranges::count(demand_.windows, train.run, &Demand::Window::run) == 0) return true;
   if (!detector_.gives_train_ids()) return train.train <= read_through_;
+  if (series_) return series_->has_passed(train);
 
   const Share& share = found->second;
   if ((share.has_joined || share.left_after) && train.train <= newest_delivered_) return true;
@@ -185,6 +201,7 @@ bool Digitizer::has_passed(TrainKey train) const {
 }
 
 ReadoutFault Digitizer::why_absent(TrainKey train) const {
+  if (series_) return series_->why_absent(train);
   if (shedding()) return {Reason::overload};
   const Run* run = catalog_.find(train.run);
   if (auto fault = ids_.absences().find(train.train)) return *fault;
@@ -211,6 +228,7 @@ ReadoutFault Digitizer::why_absent(TrainKey train) const {
 
 std::vector<TrainSpan> Digitizer::unannounced() const {
   std::vector<TrainSpan> spans;
+  if (series_) return spans;
   TrainId known_through = started_after_;
   for (const auto& [id, share] : shares_) {
     const Run* run = catalog_.find(id);
@@ -233,9 +251,9 @@ std::vector<std::pair<TrainId, ReadoutFault>> Digitizer::absent_trains() {
   if (!detector_.gives_train_ids()) return absent;
   for (const auto& [id, so_far] : progress()) {
     const Run* run = catalog_.find(id);
-    if (run == nullptr) continue;
+    if (run == nullptr || !shares_.contains(id)) continue;
     const TrainId last =
-        std::min(run->last.value_or(kNoHorizon), std::max(so_far.through, run->newest_decided));
+        std::min(run->last.value_or(kNoHorizon), series_ ? so_far.through : std::max(so_far.through, run->newest_decided));
     const auto is_known = [&](TrainId train) {
       return !run->contains(train) || run->has_verdict(train) || buffer_.knows({run->id, train}) ||
              is_on_its_way({run->id, train});
@@ -272,6 +290,7 @@ std::string Digitizer::complaint() {
 
 // One train shows nothing yet of the module's clock or its rhythm.
 std::optional<Sending> Digitizer::sending() const {
+  if (series_) return series_->sending({host_.now(), clock_.now()});
   if (trains_believed_ < 2) return std::nullopt;
   Sending sending{.newest = {newest_delivered_, clock_.time_of(newest_triggered_)},
                   .silence = state_.has_backlog ? 0ns : host_.now() - believed_at_,
@@ -292,6 +311,7 @@ std::optional<Sending> Digitizer::sending() const {
 }
 
 std::map<RunId, RunProgress> Digitizer::progress() const {
+  if (series_) return series_->progress();
   std::map<RunId, RunProgress> all;
   if (!detector_.gives_train_ids()) return all;
   for (const auto& [run, share] : shares_) {
@@ -325,6 +345,7 @@ std::vector<std::string> Digitizer::warnings() {
     found.push_back("the detector " +
                     other_frame_count(shape, pattern_.frames, shape.frames).cause);
   }
+  if (series_) std::ranges::move(series_->warnings(host_.now()), std::back_inserter(found));
   if (stalled()) found.emplace_back("the detector does not finish its readout");
   return found;
 }

@@ -14,6 +14,7 @@
 #include "frontend/readout/live_samples.h"
 #include "frontend/readout/module_recipes.h"
 #include "frontend/readout/probation.h"
+#include "frontend/readout/series_intake.h"
 #include "frontend/readout/step_record.h"
 #include "protocol/hall_clock.h"
 
@@ -65,6 +66,8 @@ class Digitizer {
   // These two are empty unless the detector gives its own train IDs.
   [[nodiscard]] std::optional<Sending> sending() const;
   [[nodiscard]] std::map<RunId, RunProgress> progress() const;
+  // Null unless the detector sends series.
+  [[nodiscard]] const SeriesIntake* series() const { return series_ ? &*series_ : nullptr; }
   // Why its trains cannot be recorded. Empty if it knows of nothing.
   [[nodiscard]] std::string complaint();
   [[nodiscard]] SourceFigures source_figures() { return source_->figures(); }
@@ -117,6 +120,7 @@ class Digitizer {
   };
 
   void state_demand();
+  Duration take_images(SeriesIntake& series);
   void greet(const Run& run);
   void follow_ids(const Run& run, Share& share);
   [[nodiscard]] bool is_on_beat(const Beat& beat, TrainId train, Instant triggered) const;
@@ -196,6 +200,7 @@ class Digitizer {
   std::uint64_t bad_readouts_ = 0;
   std::string last_fault_;
   Instant last_fault_at_{};
+  std::optional<SeriesIntake> series_;  // It takes the place of all that orders IDs.
   Probation probation_;
   EncodingQueue encoding_;
   FrameIntake intake_;

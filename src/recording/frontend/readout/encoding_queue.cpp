@@ -64,7 +64,8 @@ std::shared_ptr<EncodingQueue::Job> EncodingQueue::next_job() {
   const std::shared_ptr<Train> first = next_train();
   if (!first) return nullptr;
   auto job = std::make_shared<Job>();
-  std::size_t room = std::clamp<std::size_t>(kMostBytesInJob / first->frames.front().words.size(),
+  const ReadFrame& frame = first->frames.front();
+  std::size_t room = std::clamp<std::size_t>(kMostBytesInJob / (frame.words.size() + frame.chunk.size()),
                                              1, kMostFramesInJob);
   for (auto train = first; train && train->encoder == first->encoder; train = next_train()) {
     const std::size_t frames = std::min(room, train->frames.size() - train->frames_begun);

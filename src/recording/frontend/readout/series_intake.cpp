@@ -238,6 +238,11 @@ Sending SeriesIntake::sending(Now now) const {
   return {.newest = newest, .silence = is_drained_ && held_.empty() ? now.hall - newest.time : 0ns};
 }
 
+bool SeriesIntake::has_passed(TrainKey train) const {
+  const auto found = progress_.find(train.run);
+  return found != progress_.end() && (found->second.has_left || train.train <= found->second.through);
+}
+
 ReadoutFault SeriesIntake::why_absent(TrainKey train) const {
   const Run* run = catalog_.find(train.run);
   const Heard* series = run != nullptr && run->settings.series ? find(run->settings.series->id) : nullptr;

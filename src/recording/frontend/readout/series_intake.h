@@ -43,6 +43,7 @@ class SeriesIntake {
   // A run has left once its series has ended.
   [[nodiscard]] const std::map<RunId, RunProgress>& progress() const { return progress_; }
   [[nodiscard]] Sending sending(Now now) const;
+  [[nodiscard]] bool has_passed(TrainKey train) const;
   [[nodiscard]] ReadoutFault why_absent(TrainKey train) const;
   [[nodiscard]] std::vector<std::string> warnings(Instant now) const;
   [[nodiscard]] std::uint64_t images_kept_out() const { return kept_out_; }
