@@ -27,6 +27,12 @@ _MOST_GAPS_NAMED = 10
 _LINE = 64
 
 
+def _no_value(dtype: np.dtype[Any]) -> float:
+    if dtype.kind == "f":
+        return math.nan
+    return np.iinfo(dtype).min if dtype.kind == "i" else np.iinfo(dtype).max
+
+
 class FetchedRun:
     """The trains that a folder had when it was opened. Several threads may use it at once, and it
     can be pickled for other processes."""
@@ -40,11 +46,12 @@ class FetchedRun:
         self._threads = threads
         self._spare: deque[NDArray[np.uint8]] = deque(maxlen=1)
         self._reader = _core.RunReader(self.folder)
-        number, processing, trains, modules, planes, rows, cols = self._reader.facts()
+        number, processing, trains, modules, planes, rows, cols, pixel = self._reader.facts()
         self.number = number
         self.processing = processing
         self._ranges = trains
         self.modules = tuple(modules)
+        self._stored_type = pixel
         self._frame_shape = (rows, cols)
         self._stored_shape = (rows, cols) if planes == 1 else (planes, rows, cols)
         self._identity, is_fetched, gaps = self._reader.standing()
@@ -119,22 +126,21 @@ class FetchedRun:
         out_of_step: bool = False,
     ) -> NDArray[Any]:
         """One train as (frames, modules, rows, cols): the stored values, or float32 photons with
-        NaN for bad pixels. A module that the train lacks is 65535, -32768 in int16, or NaN.
-        So is one whose frames may be of another trigger, unless `out_of_step` asks for them."""
+        NaN for bad pixels. A module that the train lacks has the type's maximum, its minimum if it
+        is signed, or NaN. So has one whose frames may be of another trigger, unless `out_of_step`
+        asks for them."""
         chosen = self.modules if modules is None else tuple(modules)
         frame_shape = self._frame_shape if calibrated else self._stored_shape
-        stored_type = "int16" if self.processing == "offset" else "uint16"
-        dtype = np.dtype("float32" if calibrated else stored_type)
+        dtype = np.dtype("float32" if calibrated else self._stored_type)
 
         def read(reader: _core.RunReader) -> NDArray[Any]:
             stored = self._locate(train, chosen, reader, out_of_step)
             out = self._allocate((len(stored.positions), len(chosen), *frame_shape), dtype)
-            reader.read(stored, out, self._threads or len(os.sched_getaffinity(0)))
+            reader.read(stored, out, calibrated, self._threads or len(os.sched_getaffinity(0)))
             if stored.is_described:
                 return out
             count, _ = reader.frames_by_ledger(train)
-            lacking = -32768 if self.processing == "offset" else 65535
-            return np.full((count, *out.shape[1:]), np.nan if calibrated else lacking, dtype)
+            return np.full((count, *out.shape[1:]), _no_value(dtype), dtype)
 
         return self._ask(read)
 

@@ -30,6 +30,7 @@ struct RunRequest {
   std::optional<double> also_keep;
   std::optional<std::vector<std::string>> sources;  // Nothing: all that are configured.
   bool may_queue = false;  // While other runs have triggers to come, it begins right after them.
+  std::optional<TrainId> first_train;  // For a detector that sends series. Nothing: by the clock.
 };
 
 // What it leaves out stays as it is.

@@ -186,7 +186,7 @@ void StreamWorker::begin(const Run& run, const GroupSeat::Dealt& dealt) {
   if (devices_.has_devices() && settings.beat.period != config_.detector.beat.period) {
     return refuse("has another train rate than this program's configuration; connect again");
   }
-  if (job_->dark == RunId{}) {
+  if (job_->dark == RunId{} && settings.shape.takes_constants()) {
     return refuse("has no constants, so it cannot be calibrated; take a dark run first");
   }
   if (settings.gains_misfit) {
@@ -223,14 +223,14 @@ std::vector<NodeId> StreamWorker::find_builders(const Run& run, const Verdict& v
 void StreamWorker::render(const Run& run) {
   const TrainFetcher::Progress progress = fetcher_.advance();
   const Run* dark = session_.catalog().find(job_->dark);
-  if (progress == TrainFetcher::Progress::failed || dark == nullptr) {
+  if (progress == TrainFetcher::Progress::failed || (dark == nullptr && job_->dark != RunId{})) {
     job_->phase = Job::Phase::failed;
     return;
   }
   const std::vector<Piece>* constants = constants_.find(job_->dark);
-  if (!renderer_ || !renderer_->suits(run.id, dark->id)) {
-    if (constants == nullptr) return;
-    renderer_ = std::make_shared<TrainRenderer>(run, *dark, *constants);
+  if (!renderer_ || !renderer_->suits(run.id, job_->dark)) {
+    if (dark != nullptr && constants == nullptr) return;
+    renderer_ = dark == nullptr ? std::make_shared<TrainRenderer>(run) : std::make_shared<TrainRenderer>(run, *dark, *constants);
   }
   if (progress != TrainFetcher::Progress::whole) return;
   job_->phase = Job::Phase::rendering;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/run.h"
+#include "processing/plain/plain_values.h"
 #include "processing/reading/calibrator.h"
 #include "stream/array_pool.h"
 #include "stream/streamed_train.h"
@@ -18,6 +19,8 @@ class TrainRenderer {
  public:
   // `constants` are those of the dark run `dark`, by module.
   TrainRenderer(const Run& run, const Run& dark, std::vector<Piece> constants);
+  // For frames that take none.
+  explicit TrainRenderer(const Run& run);
 
   [[nodiscard]] bool suits(RunId run, RunId dark) const { return run == run_ && dark == dark_; }
 
@@ -34,7 +37,7 @@ class TrainRenderer {
   void decode(const std::vector<Bytes>& pieces, unsigned threads, ArrayPool& arrays, Order& order);
 
   RunId run_;
-  RunId dark_;
+  RunId dark_{};
   RunSettings settings_;
   Shape dark_shape_;
   // By module and row: the cell that a raw frame must be of, for the offsets to be its own.
@@ -42,6 +45,7 @@ class TrainRenderer {
   std::vector<Piece> constants_;
   std::once_flag made_;  // Making the calibrators reads every gain, so the first train does it.
   std::vector<Calibrator> calibrators_;
+  std::optional<PlainValues> plain_;  // In their place.
 };
 
 }  // namespace trainline

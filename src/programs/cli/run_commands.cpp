@@ -252,6 +252,14 @@ void add_start(Commands& commands) {
       ->allow_extra_args(false)
       ->type_name("LIST");
   add_labels(command, request.labels, "Label it with this", "Label it with this comment");
+  command
+      .add_option_function<std::string>(
+          "--first-train",
+          [&request](const std::string& text) {
+            request.first_train = TrainId{parse_number("--first-train", text, 1, INT64_MAX)};
+          },
+          "The ID for the first image of a detector that gives no train IDs")
+      ->type_name("ID");
   command.add_flag("--queue", request.may_queue,
                    "If runs have triggers to come, begin on the trigger after their last");
   command.add_flag("--wait", options->wait, "Then wait for the run, as `run wait` does");

@@ -2,6 +2,7 @@
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
 
+#include "base/pixel_type.h"
 #include "catalog/mode_names.h"
 #include "catalog/run_folder_name.h"
 #include "client/error.h"
@@ -32,24 +33,17 @@ auto unlocked(Call call) {
   }
 }
 
-template <class Pixel>
-std::span<Pixel> pixels_of(const py::buffer_info& array) {
-  check(array.itemsize == sizeof(Pixel) && PyBuffer_IsContiguous(array.view(), 'C') != 0,
-        "the array is of the frames' type, in one stretch");
-  return {static_cast<Pixel*>(array.ptr), static_cast<std::size_t>(array.size)};
-}
-
-void read(RunReader& reader, const RunReader::Train& train, const py::buffer& out,
+void read(RunReader& reader, const RunReader::Train& train, const py::buffer& out, bool calibrated,
           unsigned threads) {
   const py::buffer_info array = out.request(/*writable=*/true);
-  if (array.itemsize == sizeof(float)) {
-    unlocked(
-        [&, pixels = pixels_of<float>(array)] { reader.read_photons(train, pixels, threads); });
-  } else {
-    unlocked([&, pixels = pixels_of<std::uint16_t>(array)] {
-      reader.read_stored(train, pixels, threads);
-    });
-  }
+  const auto pixels = static_cast<std::size_t>(array.size);
+  const std::size_t pixel_bytes = calibrated ? sizeof(float) : bytes_of(reader.pixel());
+  check(std::cmp_equal(array.itemsize, pixel_bytes) && PyBuffer_IsContiguous(array.view(), 'C') != 0,
+        "the array is of the frames' type, in one stretch");
+  unlocked([&] {
+    calibrated ? reader.read_photons(train, {static_cast<float*>(array.ptr), pixels}, threads)
+               : reader.read_stored(train, {static_cast<std::byte*>(array.ptr), pixels * pixel_bytes}, threads);
+  });
 }
 
 std::vector<unsigned> missing_modules(const RunReader::Train& train) {
@@ -124,7 +118,7 @@ void bind_reader(py::module_& module) {
              const ReadingIndex& index = reader.index();
              return py::make_tuple(raw(index.run), processing_name(reader.processing()),
                                    ranges_of(index), index.modules.members(), reader.planes(),
-                                   reader.rows(), reader.cols());
+                                   reader.rows(), reader.cols(), name_of(reader.pixel()));
            })
       .def("standing",
            [](const RunReader& reader) {

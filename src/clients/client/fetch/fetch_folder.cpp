@@ -121,10 +121,10 @@ Manifest manifest_for(const Session& session, RunId id, const FetchOptions& opti
     if (!misfit.empty()) refuse("the photons of run {} cannot be counted: {}", raw(id), misfit);
     manifest.conversion = counted.conversion;
   }
-  if (options.as_photons && !settings.needs_constants()) {
+  if (options.as_photons && !settings.needs_constants() && !settings.shape.counts_photons) {
     refuse("run {} was recorded without constants, so its photons cannot be counted", raw(id));
   }
-  selection.as_photons = options.as_photons && settings.processing != Processing::photons;
+  selection.as_photons = options.as_photons && settings.processing != Processing::photons && !settings.shape.counts_photons;
   return manifest;
 }
 

@@ -10,6 +10,7 @@
 #include "files/layout/exdf_index.h"
 #include "files/layout/frame_marks.h"
 #include "files/layout/jungfrau_source.h"
+#include "files/layout/plain_frames.h"
 #include "files/layout/selection_source.h"
 #include "files/layout/source_arrays.h"
 #include "files/names.h"
@@ -112,6 +113,7 @@ void write_attributes(hid_t root, const FileContents& contents) {
     hdf5::set_attribute(root, "checks_thresholds", 1U);
   }
   if (run.has_frame_notes()) hdf5::set_attribute(root, "also_keep", run.audited_percent());
+  write_plain_format(root, run.shape, run.series);
 }
 
 // Some may be in no frame that was kept.
@@ -129,11 +131,9 @@ void write_frames(OverlayFile& file, hid_t group, const Shape& detector, Process
   const Shape stored = detector.as_stored(processing);
   const std::vector<hsize_t> chunk = extent_of_frames(stored, {1});
   checked(H5Pset_chunk(properties, static_cast<int>(chunk.size()), chunk.data()));
-  checked(H5Pset_shuffle(properties));
-  checked(H5Pset_deflate(properties, 1));
   const std::vector<hsize_t> shape = extent_of_frames(stored, {offsets.size()});
-  const hid_t type = processing == Processing::offset ? H5T_STD_I16LE : H5T_STD_U16LE;
-  Handle data = hdf5::create_dataset(group, "data", type, shape, properties);
+  const hid_t type = hdf5_type_of(processing == Processing::offset ? PixelType::int16 : stored.pixel);
+  Handle data = create_frames(group, stored, type, shape, properties);
   for (hsize_t frame = 0; frame < shape[0]; ++frame) {
     const hsize_t corner[] = {frame, 0, 0, 0};
     file.adopt_chunk(data, corner, offsets[frame], sizes[frame]);

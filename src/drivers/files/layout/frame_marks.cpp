@@ -97,6 +97,7 @@ void FrameMarks::add(const Piece& piece, std::span<const PieceStretch> stretches
         }
         annexes_[train] = std::move(annexes.at(offset));
       }
+      if (!stored_.takes_constants()) continue;
       trains_[train] =
           mark(piece, std::ranges::equal_range(index->chunks, offset, {}, &Chunk::train),
                offset < clipped.size() ? &clipped[offset] : nullptr);
@@ -206,6 +207,7 @@ FrameMarks::Packed FrameMarks::pack(std::span<const std::byte> values) {
 }
 
 void FrameMarks::write(OverlayFile& file, hid_t image, std::size_t frames) const {
+  if (!stored_.takes_constants()) return;  // Their values say which pixels have none.
   std::map<Packed, std::uint64_t> offsets;
   const auto write_dataset = [&](const char* name, hid_t type, const Shape& shape,
                                  Packed Frame::*member) {

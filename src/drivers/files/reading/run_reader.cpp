@@ -6,6 +6,7 @@
 
 #include "files/hdf5.h"
 #include "files/layout/constants_files.h"
+#include "files/layout/plain_frames.h"
 #include "files/names.h"
 #include "files/store/stretches.h"
 #include "processing/reading/train_decoder.h"
@@ -59,6 +60,8 @@ void RunReader::learn_settings(unsigned module, const FileSum& sum) {
   planes_ = extent.size() == 3 ? 1 : extent[1];
   rows_ = extent[extent.size() - 2];
   cols_ = extent.back();
+  format_ = {1, 1, static_cast<std::uint32_t>(rows_), static_cast<std::uint32_t>(cols_)};
+  read_plain_format(file, format_, series_);
   // A dark run names the constants that it renews, but has none.
   has_constants_ =
       hdf5::number_attribute(file, "dark_run") != 0 && hdf5::number_attribute(file, "is_dark") == 0;
@@ -183,13 +186,8 @@ const Calibrator& RunReader::calibrator(unsigned module, const fs::path& file) {
       .first->second;
 }
 
-// `put` is given a module's place in `train.modules`, a frame's chunk, its planes and its place.
-template <class Pixel, class Put>
-void RunReader::read(const Train& train, std::span<Pixel> out, unsigned threads, Put put) {
-  const std::size_t frames = train.positions.size();
-  const std::size_t words = planes_ * rows_ * cols_;
-  const std::size_t pixels = std::is_integral_v<Pixel> ? words : rows_ * cols_;
-  check(out.size() == frames * train.modules.size() * pixels, "the array fits the train");
+template <class Use>
+void RunReader::with_pieces(const Train& train, unsigned threads, Use use) {
   std::vector<std::uint32_t> offsets;
   std::ranges::transform(train.modules, std::back_inserter(offsets), &PiecePlace::offset);
   std::vector<PiecePlace> places = train.modules;
@@ -198,15 +196,22 @@ void RunReader::read(const Train& train, std::span<Pixel> out, unsigned threads,
   PieceLoader loader(std::move(places), 1 + threads * 3 / 4, std::exchange(read_ahead_, {}));
   lock.unlock();
   try {
-    decode_train<Pixel>({train.modules.size(), train.positions, words,
-                         [&](std::size_t slot) { return loader.get(slot); }, offsets},
-                        out, threads, put);
+    use(TrainPieces{train.modules.size(), train.positions, planes_ * rows_ * cols_,
+                    [&](std::size_t slot) { return loader.get(slot); }, offsets});
   } catch (const DamagedPiece& piece) {
     throw damaged(train.modules[piece.slot].file);
   }
   PieceLoader::Loaded next = loader.take_from(train.modules.size());
   lock.lock();
   read_ahead_ = std::move(next);
+}
+
+// `put` is given a module's place in `train.modules`, a frame's chunk, its planes and its place.
+template <class Pixel, class Put>
+void RunReader::read(const Train& train, std::span<Pixel> out, unsigned threads, Put put) {
+  const std::size_t pixels = (std::is_integral_v<Pixel> ? planes_ : 1) * rows_ * cols_;
+  check(out.size() == train.positions.size() * train.modules.size() * pixels, "the array fits the train");
+  with_pieces(train, threads, [&](const TrainPieces& pieces) { decode_train<Pixel>(pieces, out, threads, put); });
 }
 
 // Null for a module that the train lacks.
@@ -219,7 +224,11 @@ std::vector<const Calibrator*> RunReader::calibrators_of(const Train& train) {
   return calibrators;
 }
 
-void RunReader::read_stored(const Train& train, std::span<std::uint16_t> out, unsigned threads) {
+void RunReader::read_stored(const Train& train, std::span<std::byte> bytes, unsigned threads) {
+  if (!format_.takes_constants()) {
+    return with_pieces(train, threads, [&](const TrainPieces& pieces) { decode_plain_train(pieces, format_, bytes, threads); });
+  }
+  const std::span out(reinterpret_cast<std::uint16_t*>(bytes.data()), bytes.size() / 2);
   const bool is_large = out.size_bytes() > kCacheBytes;
   const bool marks = processing_ == Processing::photons;
   const auto calibrators = marks ? calibrators_of(train) : std::vector<const Calibrator*>{};
@@ -238,6 +247,14 @@ void RunReader::read_stored(const Train& train, std::span<std::uint16_t> out, un
 }
 
 void RunReader::read_photons(const Train& train, std::span<float> out, unsigned threads) {
+  if (format_.counts_photons) {
+    const PlainValues values(format_, 0, series_);
+    return with_pieces(train, threads, [&](const TrainPieces& pieces) { render_plain_train(pieces, values, out, threads); });
+  }
+  if (!format_.takes_constants()) {
+    throw std::invalid_argument(fmt::format(
+        "run {} was recorded without detector.counts_photons, and such pixels cannot be calibrated", raw(index_.run)));
+  }
   if (!has_constants_) {
     throw std::invalid_argument(fmt::format(
         "run {} was recorded without constants, so it cannot be calibrated", raw(index_.run)));

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "base/image_series.h"
 #include "files/reading/ledger_frames.h"
 #include "files/reading/reading_index.h"
 #include "files/store/piece_loader.h"
@@ -23,6 +24,7 @@ class RunReader {
 
   [[nodiscard]] const ReadingIndex& index() const { return index_; }
   [[nodiscard]] Processing processing() const { return processing_; }
+  [[nodiscard]] PixelType pixel() const { return processing_ == Processing::offset ? PixelType::int16 : format_.pixel; }
   [[nodiscard]] std::size_t rows() const { return rows_; }
   [[nodiscard]] std::size_t cols() const { return cols_; }
   // Of a stored frame. An AGIPD's has a second one, for its gain signal.
@@ -43,9 +45,9 @@ class RunReader {
   // For a train that is not described: how many frames it has, and the pulses of a whole train.
   std::pair<std::uint32_t, std::vector<std::uint32_t>> frames_by_ledger(TrainId train);
 
-  // `out` has each frame's modules in turn. A module that the train lacks is 0, or NaN.
+  // `out` has each frame's modules in turn. A module that the train lacks has `no_value`.
   // Counts have kUnknownCount there and in every masked pixel, so they need the folder's constants.
-  void read_stored(const Train& train, std::span<std::uint16_t> out, unsigned threads);
+  void read_stored(const Train& train, std::span<std::byte> out, unsigned threads);
   void read_photons(const Train& train, std::span<float> out, unsigned threads);
 
  private:
@@ -55,6 +57,8 @@ class RunReader {
     std::vector<PieceStretch> stretches;
   };
 
+  template <class Use>
+  void with_pieces(const Train& train, unsigned threads, Use use);
   template <class Pixel, class Put>
   void read(const Train& train, std::span<Pixel> out, unsigned threads, Put put);
   void learn_settings(unsigned module, const FileSum& file);
@@ -67,6 +71,8 @@ class RunReader {
 
   ReadingIndex index_;
   Processing processing_{};
+  Shape format_;  // Of one frame, if it takes no constants.
+  std::optional<ImageSeries> series_;
   Conversion conversion_;
   bool has_constants_ = false;
   bool gains_misfit_ = false;

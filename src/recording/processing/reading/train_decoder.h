@@ -7,6 +7,7 @@
 
 #include "processing/codec/chunk_decoder.h"
 #include "processing/piece.h"
+#include "processing/plain/plain_values.h"
 
 namespace trainline {
 
@@ -35,5 +36,10 @@ using PutFrame = std::function<void(std::size_t slot, const Chunk&, Planes, std:
 template <class Pixel>
 void decode_train(const TrainPieces& train, std::span<Pixel> out, unsigned threads,
                   const PutFrame<Pixel>& put);
+
+// The same for plain frames, in their own type. A module that the train lacks has `no_value`.
+void decode_plain_train(const TrainPieces& train, const Shape& shape, std::span<std::byte> out, unsigned threads);
+// As PlainValues::render gives them.
+void render_plain_train(const TrainPieces& train, const PlainValues& values, std::span<float> out, unsigned threads);
 
 }  // namespace trainline
