@@ -23,11 +23,13 @@ Shape counter_of(PixelType pixel) {
 void use(const SeriesMessage& message, const Shape& shape) {
   std::vector<float> photons(shape.frame_pixels());
   if (const auto* start = std::get_if<SeriesStart>(&message)) {
-    PlainValues(shape, 0, start->series).render(std::vector<std::byte>(shape.frame_bytes()), photons);
+    PlainValues(shape, 0, start->series)
+        .render(std::vector<std::byte>(shape.frame_bytes()), photons);
   }
   const auto* image = std::get_if<SeriesImage>(&message);
   if (image == nullptr) return;
-  check(image->channels.size() == (image->fault.empty() ? shape.frames : 0), "an image is whole, or refused");
+  check(image->channels.size() == (image->fault.empty() ? shape.frames : 0),
+        "an image is whole, or refused");
   const PlainValues values(shape, 0, {});
   for (const SeriesImage::Channel& channel : image->channels) {
     check(channel.chunk.size() <= max_plain_chunk_bytes(shape), "a chunk fits its piece");
@@ -68,7 +70,8 @@ void run(std::string_view input) {
   std::vector<std::byte> chunk(max_bslz4_bytes(frame.size()));
   chunk.resize(encode_bslz4(frame, pixel_bytes, chunk));
   std::vector<std::byte> decoded(frame.size());
-  check(decode_bslz4(chunk, pixel_bytes, decoded) && std::ranges::equal(decoded, frame), "packing loses nothing");
+  check(decode_bslz4(chunk, pixel_bytes, decoded) && std::ranges::equal(decoded, frame),
+        "packing loses nothing");
 }
 
 }  // namespace trainline::fuzz

@@ -15,7 +15,9 @@ class SeriesSender {
  public:
   explicit SeriesSender(const Shape& shape) : shape_(shape) {}
 
-  void begin(const std::string& id, std::uint64_t images) { queue_.emplace_back(SeriesStart{{id, images}}); }
+  void begin(const std::string& id, std::uint64_t images) {
+    queue_.emplace_back(SeriesStart{{id, images}});
+  }
   // Only the series "own" has the frames of the trains from kFirstImage on.
   void take(const std::string& id, std::uint64_t number) {
     SeriesImage image{id, number};

@@ -117,8 +117,10 @@ void read_pixels(Section& section, DetectorConfig& detector) {
   Shape& shape = detector.shape;
   const auto& names = kPixelNames;
   shape.pixel = static_cast<PixelType>(
-      section.choice("pixel", {names[0], names[1], names[2], names[3], names[4], names[5]}).value_or(0));
-  shape.counts_photons = section.flag("counts_photons").value_or(detector.source == Source::dectris);
+      section.choice("pixel", {names[0], names[1], names[2], names[3], names[4], names[5]})
+          .value_or(0));
+  shape.counts_photons =
+      section.flag("counts_photons").value_or(detector.source == Source::dectris);
   if (detector.source == Source::dectris) shape.compression = Compression::bslz4;
   if (shape.takes_constants()) return;
   const char* key = shape.pixel == PixelType::uint16 ? "counts_photons" : "pixel";
@@ -137,8 +139,10 @@ void read_dectris(Section& section, DetectorConfig& detector) {
   static const std::regex kAddress("(?:tcp://)?([^:/]+)(?::([0-9]{1,5}))?/?");
   std::smatch parts;
   const std::string text = address.value_or("");
-  const bool is_address = text.size() < 300 && std::regex_match(text, parts, kAddress) && is_host_name(parts.str(1));
-  const unsigned long port = is_address && parts[2].matched ? std::stoul(parts.str(2)) : kDectrisPort;
+  const bool is_address =
+      text.size() < 300 && std::regex_match(text, parts, kAddress) && is_host_name(parts.str(1));
+  const unsigned long port =
+      is_address && parts[2].matched ? std::stoul(parts.str(2)) : kDectrisPort;
   if (!is_address || port == 0 || port > UINT16_MAX) {
     section.fail("dectris_address", "must be the detector's, such as \"tcp://eiger:31001\"");
   }
@@ -207,7 +211,7 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
     section.fail("frames_per_train",
                  fmt::format("frames_per_train x rows x cols x {} bytes makes a fragment of {:.3f} "
                              "GB, and the limit is 1 GB",
-bytes_of(shape.pixel), bytes / kGiga));
+                             bytes_of(shape.pixel), bytes / kGiga));
   }
   const double trains = to_seconds(detector.buffer) / to_seconds(detector.beat.period);
   if (trains < 0.999 || detector.slots() > DetectorConfig::kMaxSlots) {

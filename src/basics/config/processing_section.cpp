@@ -20,14 +20,16 @@ constexpr std::uint16_t kJungfrauCeilingAdu = 16383;
 void do_without_correction(Section& section, Config& config) {
   ProcessingConfig& processing = config.processing;
   const auto refuse = [&](const char* key) {
-    section.fail(key, config.detector.shape.counts_photons
-                          ? "does not apply to a photon counter, whose frames are stored as they come"
-                          : "needs uint16 pixels; others are stored as they come");
+    section.fail(key,
+                 config.detector.shape.counts_photons
+                     ? "does not apply to a photon counter, whose frames are stored as they come"
+                     : "needs uint16 pixels; others are stored as they come");
   };
   if (!processing.stages.empty()) refuse("stages");
   if (!processing.gain_file.empty()) refuse("gain_file");
   if (processing.conversion.ceiling_adu != 0) refuse("ceiling_adu");
-  if (!processing.unstated.gain && processing.conversion.adu_per_photon != 1) refuse("adu_per_photon");
+  if (!processing.unstated.gain && processing.conversion.adu_per_photon != 1)
+    refuse("adu_per_photon");
   processing.conversion = {.adu_per_photon = 1, .common_mode = false};
   processing.unstated = {};
 }

@@ -41,7 +41,9 @@ class Sink {
   template <class Pixel>
   std::span<Pixel> room_for() {
     static_assert(std::is_arithmetic_v<Pixel>);
-    const char* kind = std::is_floating_point_v<Pixel> ? "float" : std::is_signed_v<Pixel> ? "int" : "uint";
+    const char* kind = std::is_floating_point_v<Pixel> ? "float"
+                       : std::is_signed_v<Pixel>       ? "int"
+                                                       : "uint";
     const std::span<std::byte> bytes = bytes_for(kind + std::to_string(8 * sizeof(Pixel)));
     return {reinterpret_cast<Pixel*>(bytes.data()), bytes.size() / sizeof(Pixel)};
   }

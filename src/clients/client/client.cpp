@@ -247,7 +247,8 @@ Run Client::start_run(const RunRequest& request) const {
                      .labels = checked(request.labels.applied_to({})),
                      .pulses = request.pulses,
                      .audited_per_million = per_million_of(also_keep),
-                     .may_queue = request.may_queue, .first_train = request.first_train};
+                     .may_queue = request.may_queue,
+                     .first_train = request.first_train};
   choose_sources(present, request, start);
   RunId started{};
   call.perform_for_good({session.sync(kChangePatience), await_constants_step(session, start),
@@ -286,7 +287,8 @@ ConstantsReport Client::use_constants(RunId dark_run) const {
 ConstantsReport Client::import_constants(const ImportRequest& request) const {
   require_operator(config_);
   if (!config_.detector.shape.takes_constants()) {
-    throw ClientError(ClientError::Kind::bad_request, "only uint16 pixels that are not photon counts take constants");
+    throw ClientError(ClientError::Kind::bad_request,
+                      "only uint16 pixels that are not photon counts take constants");
   }
   for (unsigned tries = 1;; ++tries) {
     auto files = read_files_to_import(config_, request);

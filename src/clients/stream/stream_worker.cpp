@@ -230,7 +230,8 @@ void StreamWorker::render(const Run& run) {
   const std::vector<Piece>* constants = constants_.find(job_->dark);
   if (!renderer_ || !renderer_->suits(run.id, job_->dark)) {
     if (dark != nullptr && constants == nullptr) return;
-    renderer_ = dark == nullptr ? std::make_shared<TrainRenderer>(run) : std::make_shared<TrainRenderer>(run, *dark, *constants);
+    renderer_ = dark == nullptr ? std::make_shared<TrainRenderer>(run)
+                                : std::make_shared<TrainRenderer>(run, *dark, *constants);
   }
   if (progress != TrainFetcher::Progress::whole) return;
   job_->phase = Job::Phase::rendering;

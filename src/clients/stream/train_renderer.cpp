@@ -24,7 +24,9 @@ TrainRenderer::TrainRenderer(const Run& run, const Run& dark, std::vector<Piece>
 }
 
 TrainRenderer::TrainRenderer(const Run& run)
-    : run_(run.id), settings_(run.settings), plain_(std::in_place, settings_.shape, 0, settings_.series) {}
+    : run_(run.id),
+      settings_(run.settings),
+      plain_(std::in_place, settings_.shape, 0, settings_.series) {}
 
 void TrainRenderer::render(const std::vector<Bytes>& pieces, const FrameSelection& selection,
                            unsigned threads, ArrayPool& arrays, std::span<Order> orders) {
@@ -61,14 +63,14 @@ void TrainRenderer::decode(const std::vector<Bytes>& pieces, unsigned threads, A
   shape.frames = train.positions.size();
   const std::size_t pixels = std::size_t{shape.frames} * shape.modules * shape.frame_pixels();
   train.pixels = arrays.allocate(pixels * sizeof(float));
-  const TrainPieces given{shape.modules, train.positions, shape.as_stored(settings_.processing).frame_words(),
-       [&](std::size_t module) {
-         return train.missing.contains(module) ? Bytes{} : pieces[module];
-       },
-       offsets};
+  const TrainPieces given{
+      shape.modules, train.positions, shape.as_stored(settings_.processing).frame_words(),
+      [&](std::size_t module) { return train.missing.contains(module) ? Bytes{} : pieces[module]; },
+      offsets};
   const std::span out(reinterpret_cast<float*>(train.pixels.data()), pixels);
   if (plain_) return render_plain_train(given, *plain_, out, threads);
-  decode_train<float>(given, out, threads,
+  decode_train<float>(
+      given, out, threads,
       [this](std::size_t module, const Chunk& chunk, Planes planes, std::span<float> place) {
         const auto cell = cells_.find({module, chunk.row()});
         if (cell != cells_.end() && chunk.named_cell && *chunk.named_cell != cell->second) {

@@ -95,8 +95,8 @@ class ItemReader {
     static const cbor_callbacks kCallbacks = make_callbacks();
     if (rest_.empty() || depth > kMostDepth || ++items_ > kMostItems) return std::nullopt;
     Head head;
-    const cbor_decoder_result result = cbor_stream_decode(
-        reinterpret_cast<cbor_data>(rest_.data()), rest_.size(), &kCallbacks, &head);
+    const cbor_decoder_result result = cbor_stream_decode(reinterpret_cast<cbor_data>(rest_.data()),
+                                                          rest_.size(), &kCallbacks, &head);
     if (result.status != CBOR_DECODER_FINISHED || result.read == 0 || result.read > rest_.size() ||
         head.item.content.size() >= result.read) {
       return std::nullopt;
@@ -143,9 +143,11 @@ std::optional<Item> read_item(std::string_view message) {
 }
 
 template <class Value>
-ItemWriter& ItemWriter::head(std::size_t (*encode)(Value, unsigned char*, std::size_t), Value value) {
+ItemWriter& ItemWriter::head(std::size_t (*encode)(Value, unsigned char*, std::size_t),
+                             Value value) {
   std::array<unsigned char, kMostHeadBytes> room{};
-  written_.append(reinterpret_cast<const char*>(room.data()), encode(value, room.data(), room.size()));
+  written_.append(reinterpret_cast<const char*>(room.data()),
+                  encode(value, room.data(), room.size()));
   return *this;
 }
 

@@ -30,7 +30,8 @@ class DectrisSource final : public Source {
  public:
   explicit DectrisSource(const DetectorConfig& detector)
       : shape_(detector.shape), address_(detector.dectris_address) {
-    const std::size_t queued = std::clamp<std::size_t>(kMostQueuedBytes / shape_.fragment_bytes(), 2, kMostQueued);
+    const std::size_t queued =
+        std::clamp<std::size_t>(kMostQueuedBytes / shape_.fragment_bytes(), 2, kMostQueued);
     socket_.set(zmq::sockopt::rcvhwm, static_cast<int>(queued));
     socket_.set(zmq::sockopt::maxmsgsize, kMostMessageBytes);
     socket_.set(zmq::sockopt::linger, 0);
@@ -38,7 +39,8 @@ class DectrisSource final : public Source {
     socket_.set(zmq::sockopt::tcp_keepalive, 1);
     socket_.set(zmq::sockopt::tcp_keepalive_idle, 5);
     socket_.set(zmq::sockopt::tcp_keepalive_intvl, 1);
-    if (zmq_socket_monitor(socket_.handle(), kEvents, ZMQ_EVENT_HANDSHAKE_SUCCEEDED | ZMQ_EVENT_DISCONNECTED) != 0) {
+    if (zmq_socket_monitor(socket_.handle(), kEvents,
+                           ZMQ_EVENT_HANDSHAKE_SUCCEEDED | ZMQ_EVENT_DISCONNECTED) != 0) {
       throw zmq::error_t();
     }
     events_.connect(kEvents);
@@ -53,7 +55,8 @@ class DectrisSource final : public Source {
     while (zmq::recv_multipart(events_, std::back_inserter(event), zmq::recv_flags::dontwait)) {
       std::uint16_t kind = 0;
       std::memcpy(&kind, event.front().data(), sizeof kind);
-      const bool was_connected = std::exchange(is_connected_, kind == ZMQ_EVENT_HANDSHAKE_SUCCEEDED);
+      const bool was_connected =
+          std::exchange(is_connected_, kind == ZMQ_EVENT_HANDSHAKE_SUCCEEDED);
       if (was_connected) unconnected_since_ = std::chrono::steady_clock::now();
       event.clear();
     }
@@ -76,11 +79,13 @@ class DectrisSource final : public Source {
 
   SourceFigures figures() override {
     const Instant now = std::chrono::steady_clock::now();
-    SourceFigures figures{.numbers = {{"stream_bytes", received_bytes_}, {"unread_messages", unread_messages_}}};
+    SourceFigures figures{
+        .numbers = {{"stream_bytes", received_bytes_}, {"unread_messages", unread_messages_}}};
     if (!is_connected_ && now - unconnected_since_ > kToConnect) {
       figures.warnings.push_back(fmt::format("the detector does not answer at {}", address_));
     }
-    if (!flaw_.empty() && now - flawed_at_ < kWarnOfFlawFor) figures.warnings.push_back("the detector " + flaw_);
+    if (!flaw_.empty() && now - flawed_at_ < kWarnOfFlawFor)
+      figures.warnings.push_back("the detector " + flaw_);
     return figures;
   }
 

@@ -31,7 +31,8 @@ std::string with_host_resolved(const std::string& address) {
   boost::asio::io_context context;
   const auto found = boost::asio::ip::tcp::resolver(context).resolve(
       boost::asio::ip::tcp::v4(), address.substr(host, port - 1 - host), address.substr(port));
-  return fmt::format("tcp://{}:{}", found.begin()->endpoint().address().to_string(), address.substr(port));
+  return fmt::format("tcp://{}:{}", found.begin()->endpoint().address().to_string(),
+                     address.substr(port));
 }
 
 // A faint background, with spots in every other image. The first pixel has no count.
@@ -66,8 +67,9 @@ class Images {
     const std::size_t image = number % chunks_.size();
     for (unsigned channel = chunks_[image].size(); channel < shape.frames; ++channel) {
       const std::uint64_t seed = (detector_.seed * kMadeUpImages + image) * shape.frames + channel;
-      chunks_[image].push_back(replay_ ? encode_plain(shape, replay_->held(TrainId{image}, channel))
-                                       : encode_plain(shape, make_up_frame(shape, seed, image % 2 == 0).span()));
+      chunks_[image].push_back(
+          replay_ ? encode_plain(shape, replay_->held(TrainId{image}, channel))
+                  : encode_plain(shape, make_up_frame(shape, seed, image % 2 == 0).span()));
     }
     return chunks_[image];
   }
@@ -106,7 +108,8 @@ SeriesSent emulate_series(const DetectorConfig& detector, const SeriesEmulation&
   try {
     socket.bind(with_host_resolved(detector.dectris_address));
   } catch (const std::exception& error) {
-    throw std::runtime_error(fmt::format("cannot listen at {}: {}", detector.dectris_address, error.what()));
+    throw std::runtime_error(
+        fmt::format("cannot listen at {}: {}", detector.dectris_address, error.what()));
   }
   const auto send = [&](const std::string& message) {
     while (!socket.send(zmq::buffer(message))) {
@@ -121,7 +124,8 @@ SeriesSent emulate_series(const DetectorConfig& detector, const SeriesEmulation&
   if (!send(writer.start())) return sent;
   std::mt19937_64 random(detector.seed);
   Instant due = std::chrono::steady_clock::now();
-  for (std::uint64_t number = 0; number != emulation.images; ++number, due += detector.beat.period) {
+  for (std::uint64_t number = 0; number != emulation.images;
+       ++number, due += detector.beat.period) {
     const std::string image = writer.image(number, images.chunks_of(number));
     for (Instant now; (now = std::chrono::steady_clock::now()) < due && !is_stopped();) {
       std::this_thread::sleep_for(std::min<Duration>(due - now, kAskIfStoppedEvery));

@@ -38,7 +38,8 @@ std::string other_size(std::uint64_t rows, std::uint64_t cols, const Shape& shap
 
 std::string other_depth(std::string_view type, const Shape& shape) {
   if (type == name_of(shape.pixel)) return {};
-  return fmt::format("sends {} pixels, and detector.pixel is \"{}\"", shown(type), name_of(shape.pixel));
+  return fmt::format("sends {} pixels, and detector.pixel is \"{}\"", shown(type),
+                     name_of(shape.pixel));
 }
 
 std::string other_channels(std::size_t channels, const Shape& shape) {
@@ -58,8 +59,10 @@ std::string read_matrix(const Bytes& message, const Item& tagged, const Shape& s
   const Item& sizes = matrix.at(0);
   const Item& array = matrix.at(1);
   if (sizes.items.size() != 2 || array.kind != Item::Kind::tag) return kMalformedImage;
-  if (std::string why = other_size(sizes.at(0).whole, sizes.at(1).whole, shape); !why.empty()) return why;
-  const auto* const type = std::ranges::find(kArrayTags, array.whole, &decltype(kArrayTags)::value_type::second);
+  if (std::string why = other_size(sizes.at(0).whole, sizes.at(1).whole, shape); !why.empty())
+    return why;
+  const auto* const type =
+      std::ranges::find(kArrayTags, array.whole, &decltype(kArrayTags)::value_type::second);
   if (type == kArrayTags.end()) return other_depth(fmt::format("tag {}", array.whole), shape);
   if (type->first != shape.pixel) return other_depth(name_of(type->first), shape);
 
@@ -82,20 +85,25 @@ std::string read_matrix(const Bytes& message, const Item& tagged, const Shape& s
     return {};
   }
   if (algorithm != "lz4") {
-    return fmt::format("sends images with the compression \"{}\"; set it to bslz4 or lz4", shown(algorithm));
+    return fmt::format("sends images with the compression \"{}\"; set it to bslz4 or lz4",
+                       shown(algorithm));
   }
   out.pixels = Bytes::allocate(shape.frame_bytes());
   return decode_framed_lz4(packed.span(), out.pixels.span()) ? "" : kMalformedImage;
 }
 
-SeriesImage read_image(const Bytes& message, const Item& map, std::string_view series, const Shape& shape) {
+SeriesImage read_image(const Bytes& message, const Item& map, std::string_view series,
+                       const Shape& shape) {
   SeriesImage image{std::string(series), map["image_id"].whole};
   const Item& data = map["data"];
-  image.fault = data.kind == Item::Kind::map ? other_channels(data.items.size() / 2, shape) : kMalformedImage;
+  image.fault =
+      data.kind == Item::Kind::map ? other_channels(data.items.size() / 2, shape) : kMalformedImage;
   for (std::size_t at = 0; image.fault.empty() && at < data.items.size(); at += 2) {
     const std::string_view name = data.items[at].text();
-    SeriesImage::Channel& channel = image.channels.emplace_back(SeriesImage::Channel{std::string(name)});
-    image.fault = is_name(name) ? read_matrix(message, data.items[at + 1], shape, channel) : kMalformedImage;
+    SeriesImage::Channel& channel =
+        image.channels.emplace_back(SeriesImage::Channel{std::string(name)});
+    image.fault =
+        is_name(name) ? read_matrix(message, data.items[at + 1], shape, channel) : kMalformedImage;
   }
   if (!image.fault.empty()) image.channels.clear();
   return image;
@@ -130,7 +138,8 @@ std::string read_masks(const Bytes& message, const Item& masks, Shape shape, Ima
   if (masks.kind != Item::Kind::map || masks.items.empty()) return {};
   shape.pixel = PixelType::uint32;
   std::vector<std::uint8_t> masked(shape.frame_pixels());
-  for (std::size_t at = 1; at < std::min<std::size_t>(masks.items.size(), 2 * shape.frames); at += 2) {
+  for (std::size_t at = 1; at < std::min<std::size_t>(masks.items.size(), 2 * shape.frames);
+       at += 2) {
     SeriesImage::Channel mask;
     const bool is_read = read_matrix(message, masks.items[at], shape, mask).empty();
     const std::span<const std::byte> words =
@@ -145,27 +154,33 @@ std::string read_masks(const Bytes& message, const Item& masks, Shape shape, Ima
   series.masked = areas_of(masked, shape);
   const std::size_t areas = series.masked.size();
   if (areas <= ImageSeries::kMostMaskedAreas) return {};
-  std::ranges::stable_sort(series.masked, std::greater(), [](const PixelArea& it) { return it.rows * it.cols; });
+  std::ranges::stable_sort(series.masked, std::greater(),
+                           [](const PixelArea& it) { return it.rows * it.cols; });
   series.masked.resize(ImageSeries::kMostMaskedAreas);
   return fmt::format(
-      "sent a pixel mask of {} rectangles, and only the {} largest are used; let it apply the mask itself",
+      "sent a pixel mask of {} rectangles, and only the {} largest are used; let it apply the mask "
+      "itself",
       areas, ImageSeries::kMostMaskedAreas);
 }
 
 // A detector that nobody has told where it stands gives zeros.
 std::optional<Geometry> read_geometry(const Item& map) {
   constexpr double kFurthest = 1e6;
-  const auto is_within = [](double value, double least) { return value >= least && value <= kFurthest; };
+  const auto is_within = [](double value, double least) {
+    return value >= least && value <= kFurthest;
+  };
   const double thickness_mm = map["sensor_thickness"].real * 1000;
-  const Geometry geometry{.distance_mm = std::abs(map["detector_translation"].at(2).real) * 1000,
-                          .wavelength_angstrom = map["incident_wavelength"].real,
-                          .pixel_mm = map["pixel_size_x"].real * 1000,
-                          .sensor_mm = is_within(thickness_mm, 0.001) ? thickness_mm : kUsualSensorMm,
-                          .modules = {{.corner = {map["beam_center_x"].real, map["beam_center_y"].real}}}};
+  const Geometry geometry{
+      .distance_mm = std::abs(map["detector_translation"].at(2).real) * 1000,
+      .wavelength_angstrom = map["incident_wavelength"].real,
+      .pixel_mm = map["pixel_size_x"].real * 1000,
+      .sensor_mm = is_within(thickness_mm, 0.001) ? thickness_mm : kUsualSensorMm,
+      .modules = {{.corner = {map["beam_center_x"].real, map["beam_center_y"].real}}}};
   const auto [x, y] = geometry.modules.front().corner;
   if (!is_within(geometry.distance_mm, 1) || !is_within(geometry.wavelength_angstrom, 0.01) ||
-      !is_within(geometry.pixel_mm, 0.001) || map["pixel_size_x"].real != map["pixel_size_y"].real ||
-      !is_within(x, -kFurthest) || !is_within(y, -kFurthest)) {
+      !is_within(geometry.pixel_mm, 0.001) ||
+      map["pixel_size_x"].real != map["pixel_size_y"].real || !is_within(x, -kFurthest) ||
+      !is_within(y, -kFurthest)) {
     return std::nullopt;
   }
   return geometry;
@@ -180,8 +195,10 @@ Parsed read_start(const Bytes& message, const Item& map, std::string_view id, co
     series.sensor_material = material;
   }
   // Any key may be absent. Each image says all that it takes to store it.
-  std::string flaw = other_size(map["image_size_y"].kind == Item::Kind::whole ? map["image_size_y"].whole : shape.rows,
-                                map["image_size_x"].kind == Item::Kind::whole ? map["image_size_x"].whole : shape.cols, shape);
+  std::string flaw = other_size(
+      map["image_size_y"].kind == Item::Kind::whole ? map["image_size_y"].whole : shape.rows,
+      map["image_size_x"].kind == Item::Kind::whole ? map["image_size_x"].whole : shape.cols,
+      shape);
   if (const std::string_view type = map["image_dtype"].text(); flaw.empty() && !type.empty()) {
     flaw = other_depth(type, shape);
   }
@@ -198,7 +215,9 @@ Parsed read_start(const Bytes& message, const Item& map, std::string_view id, co
 
 Parsed parse_message(const Bytes& message, const Shape& shape) {
   if (message.text().starts_with('{')) {
-    return {.flaw = "sends JSON, as its older stream does; set the stream's format to cbor, and use port 31001"};
+    return {.flaw =
+                "sends JSON, as its older stream does; set the stream's format to cbor, and use "
+                "port 31001"};
   }
   const Item whole = read_item(message.text()).value_or(Item{});
   const Item& map = whole.kind == Item::Kind::map ? whole : whole.inside(kMessageTag);
@@ -206,7 +225,8 @@ Parsed parse_message(const Bytes& message, const Shape& shape) {
   const std::string_view series = map["series_unique_id"].text();
   const bool is_known = type == "start" || type == "image" || type == "end";
   if (!type.empty() && !is_known) return {};
-  if (!is_known || !is_name(series) || (type == "image" && map["image_id"].kind != Item::Kind::whole)) {
+  if (!is_known || !is_name(series) ||
+      (type == "image" && map["image_id"].kind != Item::Kind::whole)) {
     return {.flaw = "sent a message that is not of stream V2"};
   }
   if (type == "start") return read_start(message, map, series, shape);

@@ -23,7 +23,8 @@ ItemWriter begin_message(std::string_view type, const ImageSeries& series, std::
 // Its bytes follow.
 ItemWriter& begin_matrix(ItemWriter& out, const Shape& shape, PixelType type) {
   out.tag(kMatrixTag).array(2).array(2).whole(shape.rows).whole(shape.cols);
-  return out.tag(std::ranges::find(kArrayTags, type, &decltype(kArrayTags)::value_type::first)->second);
+  return out.tag(
+      std::ranges::find(kArrayTags, type, &decltype(kArrayTags)::value_type::first)->second);
 }
 
 }  // namespace

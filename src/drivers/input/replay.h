@@ -18,7 +18,9 @@ class ReplayFrames final : public FrameMaker {
                std::span<std::byte> frames) override;
   [[nodiscard]] std::span<const std::byte> held(TrainId train, unsigned frame) const override;
   // After so many it repeats.
-  [[nodiscard]] std::size_t trains() const { return std::max<std::size_t>(1, played_.size() / shape_.frames); }
+  [[nodiscard]] std::size_t trains() const {
+    return std::max<std::size_t>(1, played_.size() / shape_.frames);
+  }
 
  private:
   Shape shape_;

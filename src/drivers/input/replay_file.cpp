@@ -186,12 +186,14 @@ class ReplayFiles::Dataset {
       type_ = type_name(*dataset_);
       if (type_.find("int") == std::string::npos &&
           (!type_.starts_with("float") || shape.pixel != PixelType::float32)) {
-        throw std::runtime_error(fmt::format("its type is {}, but pixels must be integers{}", type_,
-                                             type_.starts_with("float") ? " unless detector.pixel is \"float32\"" : ""));
+        throw std::runtime_error(
+            fmt::format("its type is {}, but pixels must be integers{}", type_,
+                        type_.starts_with("float") ? " unless detector.pixel is \"float32\"" : ""));
       }
       count_images();
       check_complete(*dataset_);
-      if (images_ > 0 && shape.pixel == PixelType::uint16) offsets_ = StoredOffsets::of(*dataset_, shape);
+      if (images_ > 0 && shape.pixel == PixelType::uint16)
+        offsets_ = StoredOffsets::of(*dataset_, shape);
     });
   }
 
@@ -260,10 +262,12 @@ class ReplayFiles::Dataset {
           throw std::runtime_error(
               fmt::format("its {} value {:.0f} (image {}, row {}, column {}) does not fit a pixel, "
                           "which holds {} to {}; see detector.pixel",
-                          type_, frame[i], image, i / shape_.cols, i % shape_.cols, +Limits::lowest(), +Limits::max()));
+                          type_, frame[i], image, i / shape_.cols, i % shape_.cols,
+                          +Limits::lowest(), +Limits::max()));
         }
         const auto pixel = static_cast<Pixel>(frame[i]);
-        if (out != nullptr) std::memcpy(out + sizeof pixel * (image * pixels + i), &pixel, sizeof pixel);
+        if (out != nullptr)
+          std::memcpy(out + sizeof pixel * (image * pixels + i), &pixel, sizeof pixel);
       }
     }
   }

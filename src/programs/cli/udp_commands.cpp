@@ -18,7 +18,8 @@ namespace {
 
 constexpr Duration kMostLead = 2ms;  // Of one module over another, in whole trains.
 
-constexpr std::array<std::string_view, 5> kSeriesOptions{"--trains", "--replay", "--lose", "--config", "--json"};
+constexpr std::array<std::string_view, 5> kSeriesOptions{"--trains", "--replay", "--lose",
+                                                         "--config", "--json"};
 
 struct EmulateOptions {
   const CLI::App* command = nullptr;
@@ -67,15 +68,17 @@ Exit emulate_dectris(const Invocation& invocation, const EmulateOptions& options
         return is_stopped = is_stopped || ::sigtimedwait(&signals, nullptr, &no_time) > 0;
       });
   const nlohmann::json figures{{"trains", sent.images}, {"withheld_images", sent.withheld}};
-  fmt::print("{}\n", invocation.json ? figures.dump()
-                                     : fmt::format("Sent {} images. Withheld {}.", sent.images, sent.withheld));
+  fmt::print("{}\n", invocation.json
+                         ? figures.dump()
+                         : fmt::format("Sent {} images. Withheld {}.", sent.images, sent.withheld));
   return Exit::done;
 }
 
 Exit emulate(const Invocation& invocation, EmulateOptions options) {
   const Config& config = invocation.config();
   const DetectorConfig& detector = config.detector;
-  if (detector.source == DetectorConfig::Source::dectris) return emulate_dectris(invocation, options);
+  if (detector.source == DetectorConfig::Source::dectris)
+    return emulate_dectris(invocation, options);
   if (detector.source != DetectorConfig::Source::udp) {
     return complain(Exit::usage, "the emulator needs a hall with detector.source = \"udp\"");
   }

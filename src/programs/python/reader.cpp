@@ -38,11 +38,13 @@ void read(RunReader& reader, const RunReader::Train& train, const py::buffer& ou
   const py::buffer_info array = out.request(/*writable=*/true);
   const auto pixels = static_cast<std::size_t>(array.size);
   const std::size_t pixel_bytes = calibrated ? sizeof(float) : bytes_of(reader.pixel());
-  check(std::cmp_equal(array.itemsize, pixel_bytes) && PyBuffer_IsContiguous(array.view(), 'C') != 0,
-        "the array is of the frames' type, in one stretch");
+  check(
+      std::cmp_equal(array.itemsize, pixel_bytes) && PyBuffer_IsContiguous(array.view(), 'C') != 0,
+      "the array is of the frames' type, in one stretch");
   unlocked([&] {
     calibrated ? reader.read_photons(train, {static_cast<float*>(array.ptr), pixels}, threads)
-               : reader.read_stored(train, {static_cast<std::byte*>(array.ptr), pixels * pixel_bytes}, threads);
+               : reader.read_stored(
+                     train, {static_cast<std::byte*>(array.ptr), pixels * pixel_bytes}, threads);
   });
 }
 

@@ -73,8 +73,8 @@ Bytes render(const BuiltTrain& train, std::span<const std::uint32_t> positions) 
       const std::span out(
           reinterpret_cast<float*>(frames.data()) + (i * shape.modules + module) * pixels, pixels);
       if (positions[i] >= chunks.size() || !render_chunk(chunks[positions[i]], out)) {
- std::ranges::fill(out, kNoValue);
-}
+        std::ranges::fill(out, kNoValue);
+      }
     }
   }
   return frames;

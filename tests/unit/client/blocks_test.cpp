@@ -87,7 +87,8 @@ class Blocks : public testing::Test {
       }
       for (const bool with_out_of_step : {false, true}) {
         std::vector<std::uint16_t> out(2 * 4 * 15);
-        reader.read_stored(reader.locate(FakeHall::kFirst + n, modules, with_out_of_step), std::as_writable_bytes(std::span(out)), 1);
+        reader.read_stored(reader.locate(FakeHall::kFirst + n, modules, with_out_of_step),
+                           std::as_writable_bytes(std::span(out)), 1);
         for (unsigned at = 0; at < out.size(); ++at) {
           const unsigned module = at / 15 % 4;
           const bool is_due =

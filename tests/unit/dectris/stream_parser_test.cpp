@@ -55,7 +55,8 @@ TEST(StreamParser, AnImageThatDoesNotFitKeepsItsNumberAndNamesTheKey) {
   std::swap(other.rows, other.cols);
   EXPECT_THAT(fault_of(message, other), HasSubstr("6 rows and 10 columns"));
   (other = kShape).pixel = PixelType::uint32;
-  EXPECT_THAT(fault_of(message, other), HasSubstr("uint16 pixels, and detector.pixel is \"uint32\""));
+  EXPECT_THAT(fault_of(message, other),
+              HasSubstr("uint16 pixels, and detector.pixel is \"uint32\""));
   (other = kShape).frames = 2;
   EXPECT_THAT(fault_of(message, other), HasSubstr("1 channel, and detector.frames_per_train is 2"));
   message.replace(message.find("bslz4"), 5, "bszst");

@@ -33,7 +33,8 @@ TEST(PlainCodec, EveryTypeAndSizeComesBackAndFitsItsRoom) {
           const std::vector frame = random_bytes(shape.frame_bytes(), below);
           const Bytes chunk = encode_plain(shape, frame);
           EXPECT_LE(chunk.size(), max_plain_chunk_bytes(shape));
-          EXPECT_TRUE(std::ranges::equal(decode_plain(shape, chunk.span()), frame)) << +type << " " << cols;
+          EXPECT_TRUE(std::ranges::equal(decode_plain(shape, chunk.span()), frame))
+              << +type << " " << cols;
           EXPECT_TRUE(decode_plain(shape, chunk.span().first(chunk.size() / 2)).empty());
         }
       }
@@ -86,7 +87,8 @@ TEST(PlainEncoder, AChunkIsStoredAsItCameAndJudgedAlikeByABuilder) {
   EXPECT_TRUE(judged.bytes.text().starts_with(chunk.text()));
   EXPECT_EQ(judged.summary.frames.at(0).lit, frame.size() - std::ranges::count(frame, std::byte{}));
 
-  const ModulePiece unjudged = ModuleEncoder(recipe.unjudged(), {}).encode_piece(TrainId{1}, frames);
+  const ModulePiece unjudged =
+      ModuleEncoder(recipe.unjudged(), {}).encode_piece(TrainId{1}, frames);
   EXPECT_EQ(unjudged.summary.frames.at(0).lit, 0);
   const ModulePiece redone = encoder.redo(unjudged).value();
   EXPECT_EQ(redone.summary.frames, judged.summary.frames);

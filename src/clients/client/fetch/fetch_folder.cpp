@@ -124,7 +124,8 @@ Manifest manifest_for(const Session& session, RunId id, const FetchOptions& opti
   if (options.as_photons && !settings.needs_constants() && !settings.shape.counts_photons) {
     refuse("run {} was recorded without constants, so its photons cannot be counted", raw(id));
   }
-  selection.as_photons = options.as_photons && settings.processing != Processing::photons && !settings.shape.counts_photons;
+  selection.as_photons = options.as_photons && settings.processing != Processing::photons &&
+                         !settings.shape.counts_photons;
   return manifest;
 }
 

@@ -104,9 +104,11 @@ void find_range_of_differences(const FetchedRun& run, ValueMeaning& values) {
         most = std::max<std::int32_t>(most, mask[i] == 0 ? offsets[first + i] : 0);
       }
     }
-    values.highest = std::min<std::int64_t>(values.highest, ceiling_for(conversion.ceiling_adu, most) - 1 - most);
+    values.highest = std::min<std::int64_t>(values.highest,
+                                            ceiling_for(conversion.ceiling_adu, most) - 1 - most);
     const std::int32_t largest = ceiling_for(conversion.ceiling_adu, UINT16_MAX) - least;
-    if (largest > INT16_MAX) values.lowest = std::max<std::int64_t>(values.lowest, largest - UINT16_MAX);
+    if (largest > INT16_MAX)
+      values.lowest = std::max<std::int64_t>(values.lowest, largest - UINT16_MAX);
   }
 }
 
@@ -158,14 +160,16 @@ ValueMeaning meaning_of_values(const FetchedRun& run, const Frames& frames,
 ValueMeaning meaning_of_counts(const RunSettings& settings) {
   const Shape& shape = settings.shape;
   ValueMeaning values = with_pixel_type(shape.pixel, []<class Pixel>(Pixel) {
-    const auto most = static_cast<std::int64_t>(std::min<double>(std::numeric_limits<Pixel>::max(), UINT32_MAX));
+    const auto most =
+        static_cast<std::int64_t>(std::min<double>(std::numeric_limits<Pixel>::max(), UINT32_MAX));
     return ValueMeaning{.highest = most - 1, .fill = std::is_signed_v<Pixel> ? -1 : most};
   });
   if (settings.series && settings.series->saturation != 0) {
     values.highest = std::min<std::int64_t>(values.highest, settings.series->saturation);
   }
   Geometry geometry = settings.geometry.value();
-  if (settings.series) std::ranges::copy(settings.series->masked, std::back_inserter(geometry.bad_areas));
+  if (settings.series)
+    std::ranges::copy(settings.series->masked, std::back_inserter(geometry.bad_areas));
   for (const bool is_left_out : pixels_left_out(geometry, shape)) {
     values.mask.push_back(is_left_out ? kNxmxMasked : 0);
   }
@@ -181,7 +185,8 @@ ValueMeaning meaning_of_counts(const RunSettings& settings) {
 std::string_view why_no_photons(const FetchedRun& run) {
   const RunSettings& settings = run.settings;
   if (settings.shape.counts_photons) return {};
-  if (!settings.shape.takes_constants()) return "its pixels are not known to be photons; see detector.counts_photons";
+  if (!settings.shape.takes_constants())
+    return "its pixels are not known to be photons; see detector.counts_photons";
   if (!settings.needs_constants()) return "the run was recorded without constants";
   if (run.constants.empty()) return "the run's constants are lost";
   if (settings.gains_misfit) return "the run's gains are of another wavelength";
@@ -257,7 +262,9 @@ CrystallographyFiles export_for_crystallography(const FetchedRun& fetched, const
         "configuration.",
         raw(run.id)));
   }
-  const ValueMeaning values = settings.shape.counts_photons ? meaning_of_counts(settings) : meaning_of_values(run, frames, written.notes);
+  const ValueMeaning values = settings.shape.counts_photons
+                                  ? meaning_of_counts(settings)
+                                  : meaning_of_values(run, frames, written.notes);
   const std::string stem = run_folder_name(run.id);
   const std::vector parts = split_for_masters(frames.files);
   for (std::size_t part = 0; part < parts.size(); ++part) {

@@ -132,7 +132,8 @@ void write_frames(OverlayFile& file, hid_t group, const Shape& detector, Process
   const std::vector<hsize_t> chunk = extent_of_frames(stored, {1});
   checked(H5Pset_chunk(properties, static_cast<int>(chunk.size()), chunk.data()));
   const std::vector<hsize_t> shape = extent_of_frames(stored, {offsets.size()});
-  const hid_t type = hdf5_type_of(processing == Processing::offset ? PixelType::int16 : stored.pixel);
+  const hid_t type =
+      hdf5_type_of(processing == Processing::offset ? PixelType::int16 : stored.pixel);
   Handle data = create_frames(group, stored, type, shape, properties);
   for (hsize_t frame = 0; frame < shape[0]; ++frame) {
     const hsize_t corner[] = {frame, 0, 0, 0};

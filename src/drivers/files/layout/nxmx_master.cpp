@@ -131,7 +131,8 @@ void write_frames(hid_t data, const RunSettings& run, std::span<const ModuleFile
       first = end;
     }
   }
-  const hid_t type = hdf5_type_of(run.processing == Processing::offset ? PixelType::int16 : shape.pixel);
+  const hid_t type =
+      hdf5_type_of(run.processing == Processing::offset ? PixelType::int16 : shape.pixel);
   hdf5::create_dataset(data, "data", type, extent, properties).close();
   set_attribute(data, "signal", "data");
   const double photons_per_value = 1 / values.per_photon;

@@ -18,7 +18,8 @@ constexpr const char* kSeriesGroup = "SERIES";
 
 // The filter's plugin puts three values of its own before the two that it is given. So none is
 // loaded meanwhile, and the file is the same whatever is installed.
-hdf5::Handle create_bitshuffled(hid_t group, hid_t type, std::span<const hsize_t> extent, hid_t properties) {
+hdf5::Handle create_bitshuffled(hid_t group, hid_t type, std::span<const hsize_t> extent,
+                                hid_t properties) {
   // Two of its version, the bytes of an element, the default block, and LZ4.
   const std::array<unsigned, 5> values{0, 4, static_cast<unsigned>(H5Tget_size(type)), 0, 2};
   struct WithoutPlugins {
@@ -30,15 +31,18 @@ hdf5::Handle create_bitshuffled(hid_t group, hid_t type, std::span<const hsize_t
     ~WithoutPlugins() { H5PLset_loading_state(before); }
   } const for_now;
   const std::span given = std::span(values).last(H5Zfilter_avail(kBitshuffleFilter) > 0 ? 2 : 5);
-  hdf5::checked(H5Pset_filter(properties, kBitshuffleFilter, H5Z_FLAG_OPTIONAL, given.size(), given.data()));
+  hdf5::checked(
+      H5Pset_filter(properties, kBitshuffleFilter, H5Z_FLAG_OPTIONAL, given.size(), given.data()));
   hdf5::Handle dataset = hdf5::create_dataset(group, "data", type, extent, properties);
 
   std::array<unsigned, values.size()> stored{};
   std::size_t count = stored.size();
   hdf5::checked(H5Pget_filter_by_id2(hdf5::Handle(H5Dget_create_plist(dataset)), kBitshuffleFilter,
                                      nullptr, &count, stored.data(), 0, nullptr, nullptr));
-  if (count != values.size() || !std::ranges::equal(std::span(stored).last(3), std::span(values).last(3))) {
-    throw std::runtime_error("this libhdf5 does not store the bitshuffle filter's values as expected");
+  if (count != values.size() ||
+      !std::ranges::equal(std::span(stored).last(3), std::span(values).last(3))) {
+    throw std::runtime_error(
+        "this libhdf5 does not store the bitshuffle filter's values as expected");
   }
   return dataset;
 }
@@ -50,15 +54,17 @@ void write_series(hid_t group, const ImageSeries& series) {
   hdf5::set_attribute(group, "saturation_value", series.saturation);
   hdf5::set_attribute(group, "sensor_material", series.sensor_material.c_str());
   std::vector<std::uint32_t> table;
-  for (const PixelArea& it : series.masked) table.insert(table.end(), {it.row, it.col, it.rows, it.cols});
+  for (const PixelArea& it : series.masked)
+    table.insert(table.end(), {it.row, it.col, it.rows, it.cols});
   hdf5::write_shaped(group, "masked", table, {series.masked.size(), 4});
 }
 
 ImageSeries read_series(hid_t group) {
-  ImageSeries series{.id = hdf5::text_attribute(group, "id"),
-                     .images = static_cast<std::uint64_t>(hdf5::number_attribute(group, "images")),
-                     .saturation = static_cast<std::uint32_t>(hdf5::number_attribute(group, "saturation_value")),
-                     .sensor_material = hdf5::text_attribute(group, "sensor_material")};
+  ImageSeries series{
+      .id = hdf5::text_attribute(group, "id"),
+      .images = static_cast<std::uint64_t>(hdf5::number_attribute(group, "images")),
+      .saturation = static_cast<std::uint32_t>(hdf5::number_attribute(group, "saturation_value")),
+      .sensor_material = hdf5::text_attribute(group, "sensor_material")};
   if (const std::string names = hdf5::text_attribute(group, "channels"); !names.empty()) {
     boost::split(series.channels, names, boost::is_any_of(" "));
   }
@@ -81,9 +87,10 @@ hid_t hdf5_type_of(PixelType type) {
   });
 }
 
-hdf5::Handle create_frames(hid_t group, const Shape& shape, hid_t type, std::span<const hsize_t> extent,
-                           hid_t properties) {
-  if (shape.compression == Compression::bslz4) return create_bitshuffled(group, type, extent, properties);
+hdf5::Handle create_frames(hid_t group, const Shape& shape, hid_t type,
+                           std::span<const hsize_t> extent, hid_t properties) {
+  if (shape.compression == Compression::bslz4)
+    return create_bitshuffled(group, type, extent, properties);
   hdf5::checked(H5Pset_shuffle(properties));
   hdf5::checked(H5Pset_deflate(properties, 1));
   return hdf5::create_dataset(group, "data", type, extent, properties);
@@ -101,7 +108,8 @@ void read_plain_format(hid_t root, Shape& shape, std::optional<ImageSeries>& ser
   if (hdf5::checked(H5Aexists(root, "pixel")) == 0) return;
   const std::string pixel = hdf5::text_attribute(root, "pixel");
   const auto* const name = std::ranges::find(kPixelNames, pixel);
-  if (name == kPixelNames.end()) throw std::runtime_error("a file has pixels of the unknown type " + pixel);
+  if (name == kPixelNames.end())
+    throw std::runtime_error("a file has pixels of the unknown type " + pixel);
   shape.pixel = static_cast<PixelType>(name - kPixelNames.begin());
   shape.counts_photons = hdf5::number_attribute(root, "counts_photons") != 0;
   if (hdf5::text_attribute(root, "compression") == name_of(Compression::bslz4)) {

@@ -12,8 +12,8 @@ namespace trainline {
 hid_t hdf5_type_of(PixelType type);
 
 // A dataset of `extent` for chunks of this shape. `properties` give the chunks' extent.
-hdf5::Handle create_frames(hid_t group, const Shape& shape, hid_t type, std::span<const hsize_t> extent,
-                           hid_t properties);
+hdf5::Handle create_frames(hid_t group, const Shape& shape, hid_t type,
+                           std::span<const hsize_t> extent, hid_t properties);
 
 // Writes nothing for frames that take constants.
 void write_plain_format(hid_t root, const Shape& shape, const std::optional<ImageSeries>& series);

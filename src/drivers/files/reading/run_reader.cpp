@@ -210,8 +210,10 @@ void RunReader::with_pieces(const Train& train, unsigned threads, Use use) {
 template <class Pixel, class Put>
 void RunReader::read(const Train& train, std::span<Pixel> out, unsigned threads, Put put) {
   const std::size_t pixels = (std::is_integral_v<Pixel> ? planes_ : 1) * rows_ * cols_;
-  check(out.size() == train.positions.size() * train.modules.size() * pixels, "the array fits the train");
-  with_pieces(train, threads, [&](const TrainPieces& pieces) { decode_train<Pixel>(pieces, out, threads, put); });
+  check(out.size() == train.positions.size() * train.modules.size() * pixels,
+        "the array fits the train");
+  with_pieces(train, threads,
+              [&](const TrainPieces& pieces) { decode_train<Pixel>(pieces, out, threads, put); });
 }
 
 // Null for a module that the train lacks.
@@ -226,7 +228,9 @@ std::vector<const Calibrator*> RunReader::calibrators_of(const Train& train) {
 
 void RunReader::read_stored(const Train& train, std::span<std::byte> bytes, unsigned threads) {
   if (!format_.takes_constants()) {
-    return with_pieces(train, threads, [&](const TrainPieces& pieces) { decode_plain_train(pieces, format_, bytes, threads); });
+    return with_pieces(train, threads, [&](const TrainPieces& pieces) {
+      decode_plain_train(pieces, format_, bytes, threads);
+    });
   }
   const std::span out(reinterpret_cast<std::uint16_t*>(bytes.data()), bytes.size() / 2);
   const bool is_large = out.size_bytes() > kCacheBytes;
@@ -249,11 +253,14 @@ void RunReader::read_stored(const Train& train, std::span<std::byte> bytes, unsi
 void RunReader::read_photons(const Train& train, std::span<float> out, unsigned threads) {
   if (format_.counts_photons) {
     const PlainValues values(format_, 0, series_);
-    return with_pieces(train, threads, [&](const TrainPieces& pieces) { render_plain_train(pieces, values, out, threads); });
+    return with_pieces(train, threads, [&](const TrainPieces& pieces) {
+      render_plain_train(pieces, values, out, threads);
+    });
   }
   if (!format_.takes_constants()) {
     throw std::invalid_argument(fmt::format(
-        "run {} was recorded without detector.counts_photons, and such pixels cannot be calibrated", raw(index_.run)));
+        "run {} was recorded without detector.counts_photons, and such pixels cannot be calibrated",
+        raw(index_.run)));
   }
   if (!has_constants_) {
     throw std::invalid_argument(fmt::format(

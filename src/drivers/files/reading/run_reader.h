@@ -24,7 +24,9 @@ class RunReader {
 
   [[nodiscard]] const ReadingIndex& index() const { return index_; }
   [[nodiscard]] Processing processing() const { return processing_; }
-  [[nodiscard]] PixelType pixel() const { return processing_ == Processing::offset ? PixelType::int16 : format_.pixel; }
+  [[nodiscard]] PixelType pixel() const {
+    return processing_ == Processing::offset ? PixelType::int16 : format_.pixel;
+  }
   [[nodiscard]] std::size_t rows() const { return rows_; }
   [[nodiscard]] std::size_t cols() const { return cols_; }
   // Of a stored frame. An AGIPD's has a second one, for its gain signal.

@@ -148,8 +148,11 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
   const bool has_offsets =
       dark != nullptr && modules_without_dark(*dark).size() < config.detector.shape.modules;
   // A counter's raw frames are photons.
-  const Processing processing = config.detector.shape.counts_photons ? Processing::raw : request.processing.value_or(
-      request.dark || !has_offsets ? Processing::raw : Processing::offset);
+  const Processing processing =
+      config.detector.shape.counts_photons
+          ? Processing::raw
+          : request.processing.value_or(request.dark || !has_offsets ? Processing::raw
+                                                                     : Processing::offset);
   RunSettings settings{.shape = config.detector.shape,
                        .beat = config.detector.beat,
                        .dark = request.dark,

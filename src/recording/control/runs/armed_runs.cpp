@@ -17,7 +17,9 @@ std::string why_pixels_misfit(const Shape& shape, const StartRequest& request) {
   const Processing processing = request.processing.value_or(Processing::raw);
   if (shape.counts_photons) {
     if (request.dark) return "a photon counter needs no dark run";
-    return processing == Processing::offset ? "a photon counter has no offsets; leave --processing out" : "";
+    return processing == Processing::offset
+               ? "a photon counter has no offsets; leave --processing out"
+               : "";
   }
   if (!request.dark && processing == Processing::raw && request.keep == Keep::all) return {};
   return fmt::format(
@@ -32,23 +34,27 @@ std::string why_ids_misfit(const DetectorConfig& detector, const StartRequest& r
                                  "detector.source = \"dectris\""
                                : "";
   }
-  if (request.first_train && (*request.first_train == TrainId{} || *request.first_train > kHighestFirstTrain)) {
+  if (request.first_train &&
+      (*request.first_train == TrainId{} || *request.first_train > kHighestFirstTrain)) {
     return fmt::format("the first train must be from 1 to {}", raw(kHighestFirstTrain));
   }
-  if (request.pulses.size() != 0) return "a train's frames are the channels of one image, and no pulses";
+  if (request.pulses.size() != 0)
+    return "a train's frames are the channels of one image, and no pulses";
   return request.may_queue ? "a run that is armed for the next series cannot be queued" : "";
 }
 
 }  // namespace
 
-std::optional<Objection> misfit_of_detector(const DetectorConfig& detector, const StartRequest& request) {
+std::optional<Objection> misfit_of_detector(const DetectorConfig& detector,
+                                            const StartRequest& request) {
   std::string why = why_pixels_misfit(detector.shape, request);
   if (why.empty()) why = why_ids_misfit(detector, request);
   if (why.empty()) return std::nullopt;
   return Objection{Objection::Kind::final, std::move(why)};
 }
 
-TrainId arm(RunSettings& settings, const Catalog& catalog, std::optional<TrainId> given, WallTime now) {
+TrainId arm(RunSettings& settings, const Catalog& catalog, std::optional<TrainId> given,
+            WallTime now) {
   TrainId first = Beat{settings.beat.period}.train_at(now) + 1;
   for (const Run& run : catalog.runs() | std::views::values) {
     if (run.settings.is_armed()) first = std::max(first, run.last.value_or(run.newest_decided) + 1);

@@ -110,7 +110,8 @@ std::optional<TrainId> Beam::reached(const Run& run) const {
 }
 
 std::optional<TrainId> Beam::last_if_stopped(const Run& run, WallTime time) const {
-  if (modules_.empty()) return run.settings.is_armed() ? std::optional(run.newest_decided) : std::nullopt;
+  if (modules_.empty())
+    return run.settings.is_armed() ? std::optional(run.newest_decided) : std::nullopt;
   const RunProgress progress = progress_of(lead_, run);
   if (run.settings.is_armed() && progress.through != TrainId{}) return lead_.sending->newest.train;
   const std::optional<Anchor>& pending = lead_.sending->pending;
@@ -147,7 +148,8 @@ std::vector<Command> Beam::consequences(const Catalog& catalog) const {
     if (const std::optional<StopRun> end = end_of(*catalog.find(id))) commands.emplace_back(*end);
   }
   if (detector_.sends_series()) {
-    if (const auto* offer = modules_.empty() || !lead_.report->series ? nullptr : &*lead_.report->series) {
+    if (const auto* offer =
+            modules_.empty() || !lead_.report->series ? nullptr : &*lead_.report->series) {
       const Run* run = catalog.find(offer->run);
       if (run != nullptr && !run->settings.series && run->end_cause == EndCause::none) {
         commands.emplace_back(TakeSeries{offer->run, offer->series, offer->geometry});
@@ -218,7 +220,8 @@ void Beam::add_warnings(const Catalog& catalog, std::vector<std::string>& warnin
   }
   for (const RunId id : catalog.open_runs()) {
     const Run& run = *catalog.find(id);
-    if (!run.settings.has_own_ids() || run.settings.is_armed() || !has_triggers_left(run, now_)) continue;
+    if (!run.settings.has_own_ids() || run.settings.is_armed() || !has_triggers_left(run, now_))
+      continue;
     const TrainId newest = std::max(run.newest_decided, reached(run).value_or(TrainId{}));
     if (newest < run.last.value_or(kNoHorizon) && !view_.up(Role::frontend).empty() &&
         (modules_.empty() || is_silent(lead_))) {
@@ -247,7 +250,8 @@ bool Beam::may_send_more(const Module& module) const {
 RunProgress Beam::progress_of(const Module& module, const Run& run) const {
   const auto found = module.report->progress.find(run.id);
   if (found != module.report->progress.end()) return found->second;
-  return {may_send_more(module) && !run.settings.is_armed() ? module.sending->newest.train : TrainId{}};
+  return {may_send_more(module) && !run.settings.is_armed() ? module.sending->newest.train
+                                                            : TrainId{}};
 }
 
 // How much later it gets a train ID than the lead does, as a rule. A brief delay of either's

@@ -135,9 +135,11 @@ Duration Digitizer::advance() {
 Duration Digitizer::take_images(SeriesIntake& series) {
   const std::size_t fitting = (std::min(buffer_.free_slots(), buffer_.slots()) + 1) / 2;
   const std::size_t room = fitting - std::min(fitting, encoding_.trains().size());
-  for (auto& [key, train, arrived, is_time_doubtful] : series.advance(*source_, room, {host_.now(), clock_.now()})) {
-    take_into_run(key, std::move(train),
-                  {.triggered_at = arrived, .is_time_doubtful = is_time_doubtful || clock_.is_doubtful()});
+  for (auto& [key, train, arrived, is_time_doubtful] :
+       series.advance(*source_, room, {host_.now(), clock_.now()})) {
+    take_into_run(
+        key, std::move(train),
+        {.triggered_at = arrived, .is_time_doubtful = is_time_doubtful || clock_.is_doubtful()});
   }
   return series.rest();
 }
@@ -253,7 +255,8 @@ std::vector<std::pair<TrainId, ReadoutFault>> Digitizer::absent_trains() {
     const Run* run = catalog_.find(id);
     if (run == nullptr || !shares_.contains(id)) continue;
     const TrainId last =
-        std::min(run->last.value_or(kNoHorizon), series_ ? so_far.through : std::max(so_far.through, run->newest_decided));
+        std::min(run->last.value_or(kNoHorizon),
+                 series_ ? so_far.through : std::max(so_far.through, run->newest_decided));
     const auto is_known = [&](TrainId train) {
       return !run->contains(train) || run->has_verdict(train) || buffer_.knows({run->id, train}) ||
              is_on_its_way({run->id, train});

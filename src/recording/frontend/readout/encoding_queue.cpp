@@ -65,8 +65,8 @@ std::shared_ptr<EncodingQueue::Job> EncodingQueue::next_job() {
   if (!first) return nullptr;
   auto job = std::make_shared<Job>();
   const ReadFrame& frame = first->frames.front();
-  std::size_t room = std::clamp<std::size_t>(kMostBytesInJob / (frame.words.size() + frame.chunk.size()),
-                                             1, kMostFramesInJob);
+  std::size_t room = std::clamp<std::size_t>(
+      kMostBytesInJob / (frame.words.size() + frame.chunk.size()), 1, kMostFramesInJob);
   for (auto train = first; train && train->encoder == first->encoder; train = next_train()) {
     const std::size_t frames = std::min(room, train->frames.size() - train->frames_begun);
     job->stretches.push_back({train->key.train, static_cast<unsigned>(train->frames_begun),

@@ -29,7 +29,9 @@ FrameIntake::ReadTrain train_of(SeriesImage image, const ImageSeries& series) {
   using Outcome = FrameIntake::ReadTrain::Outcome;
   FrameIntake::ReadTrain train{.outcome = Outcome::whole};
   for (std::size_t at = 0; at < image.channels.size() && image.fault.empty(); ++at) {
-    const std::string& name = series.channels.size() == image.channels.size() ? series.channels[at] : image.channels[at].name;
+    const std::string& name = series.channels.size() == image.channels.size()
+                                  ? series.channels[at]
+                                  : image.channels[at].name;
     const auto channel = std::ranges::find(image.channels, name, &SeriesImage::Channel::name);
     if (channel == image.channels.end()) {
       image.fault = fmt::format("sent an image without the channel {}", name);
@@ -95,9 +97,10 @@ void SeriesIntake::take(SeriesMessage message, Now now) {
       series.first_image = now;
       series.first_number = image.number;
       // Without its start, it may be a stray among the images of a series that was announced.
-      series.is_seen_from_start |= image.number == 0 && std::ranges::none_of(series_, [](const Heard& it) {
-                                     return it.is_seen_from_start && !it.ended;
-                                   });
+      series.is_seen_from_start |=
+          image.number == 0 && std::ranges::none_of(series_, [](const Heard& it) {
+            return it.is_seen_from_start && !it.ended;
+          });
     }
     if (std::vector<std::string>& names = series.start.series.channels; names.empty()) {
       for (const SeriesImage::Channel& channel : image.channels) names.push_back(channel.name);
@@ -110,7 +113,8 @@ void SeriesIntake::take(SeriesMessage message, Now now) {
 
 SeriesIntake::Heard& SeriesIntake::heard(const std::string& id) {
   const auto id_of = [](const Heard& it) -> const std::string& { return it.start.series.id; };
-  if (const auto known = std::ranges::find(series_, id, id_of); known != series_.end()) return *known;
+  if (const auto known = std::ranges::find(series_, id, id_of); known != series_.end())
+    return *known;
   if (series_.size() >= kMostSeries) {
     // Strays go first, and the series of an open run last.
     series_.erase(std::ranges::min_element(series_, {}, [&](const Heard& it) {
@@ -123,7 +127,8 @@ SeriesIntake::Heard& SeriesIntake::heard(const std::string& id) {
 }
 
 const SeriesIntake::Heard* SeriesIntake::find(const std::string& id) const {
-  const auto found = std::ranges::find_if(series_, [&](const Heard& it) { return it.start.series.id == id; });
+  const auto found =
+      std::ranges::find_if(series_, [&](const Heard& it) { return it.start.series.id == id; });
   return found == series_.end() ? nullptr : &*found;
 }
 
@@ -144,7 +149,8 @@ void SeriesIntake::find_offer() {
     if (offer_ && offer_->run == run->id) return;
     const WallTime armed = run->settings.beat.trigger_of(run->first);
     for (const Heard& it : series_) {
-      if (it.run || !it.is_seen_from_start || !it.first_image || it.first_image->hall < armed) continue;
+      if (it.run || !it.is_seen_from_start || !it.first_image || it.first_image->hall < armed)
+        continue;
       offer_ = {run->id, it.start.series, it.start.geometry};
       return;
     }
@@ -177,13 +183,16 @@ void SeriesIntake::place(std::vector<Placed>& placed, std::size_t room, Now now)
     if (run == nullptr && !runs.empty()) stray_at_ = now.steady;
     const std::uint64_t announced = run == nullptr ? 0 : run->settings.series.value().images;
     if (run != nullptr && (announced == 0 || image.number < announced) &&
-        image.number <= (run->undecided - run->first) + kLongestGap && run->contains(run->first + image.number)) {
+        image.number <= (run->undecided - run->first) + kLongestGap &&
+        run->contains(run->first + image.number)) {
       const TrainId id = run->first + image.number;
       Reach& reach = reaches_.try_emplace(run->id, Reach{run->first - 1}).first->second;
       if (id > reach.through) reach.beyond.try_emplace(id, now.steady);
       if (!reach.newest || id > reach.newest->train) reach.newest = {id, next->arrived.hall};
-      placed.push_back({{run->id, id}, train_of(std::move(image), run->settings.series.value()),
-                        next->arrived.hall, next->is_time_doubtful});
+      placed.push_back({{run->id, id},
+                        train_of(std::move(image), run->settings.series.value()),
+                        next->arrived.hall,
+                        next->is_time_doubtful});
       placed.back().train.train = id;
       placed.back().train.run = run->id;
     } else {
@@ -206,21 +215,30 @@ void SeriesIntake::find_progress() {
     if (!run->settings.series) continue;
     const ImageSeries& series = *run->settings.series;
     Reach& reach = reaches_.try_emplace(run->id, Reach{run->first - 1}).first->second;
-    const bool has_more = std::ranges::any_of(held_, [&](const Held& it) { return it.image.series == series.id; });
+    const bool has_more =
+        std::ranges::any_of(held_, [&](const Held& it) { return it.image.series == series.id; });
     // Time counts against a missing image only while there is nothing left to look at.
-    const auto is_past = [&](Instant since) { return !has_more && drained_at_ - since > kOvertakenFor; };
-    for (auto next = reach.beyond.begin(); next != reach.beyond.end(); next = reach.beyond.erase(next)) {
-      if (next->first != reach.through + 1 && !is_past(next->second) && reach.beyond.size() <= kMostUnsent) break;
+    const auto is_past = [&](Instant since) {
+      return !has_more && drained_at_ - since > kOvertakenFor;
+    };
+    for (auto next = reach.beyond.begin(); next != reach.beyond.end();
+         next = reach.beyond.erase(next)) {
+      if (next->first != reach.through + 1 && !is_past(next->second) &&
+          reach.beyond.size() <= kMostUnsent)
+        break;
       reach.through = next->first;
     }
     progress.through = reach.through;
     const std::uint64_t seen = std::max(reach.through, run->newest_decided) + 1 - run->first;
-    const std::uint64_t wanted = run->last ? std::min(series.images, *run->last + 1 - run->first) : series.images;
+    const std::uint64_t wanted =
+        run->last ? std::min(series.images, *run->last + 1 - run->first) : series.images;
     const Heard* own = find(series.id);
     const bool has_ended = own != nullptr && own->ended && is_past(*own->ended);
-    progress.has_left = reach.beyond.empty() && (has_ended || (series.images != 0 && seen >= series.images && !has_more));
+    progress.has_left = reach.beyond.empty() &&
+                        (has_ended || (series.images != 0 && seen >= series.images && !has_more));
     if (!progress.has_left) continue;
-    progress.through = run->first + (wanted > seen && wanted - seen <= kMostUnsent ? wanted : seen) - 1;
+    progress.through =
+        run->first + (wanted > seen && wanted - seen <= kMostUnsent ? wanted : seen) - 1;
   }
 }
 
@@ -228,7 +246,8 @@ void SeriesIntake::find_progress() {
 Sending SeriesIntake::sending(Now now) const {
   const std::vector<const Run*> runs = armed_runs();
   const Beat& beat = detector_.beat;
-  if (runs.empty()) return {.newest = {beat.train_at(now.hall), beat.trigger_of(beat.train_at(now.hall))}};
+  if (runs.empty())
+    return {.newest = {beat.train_at(now.hall), beat.trigger_of(beat.train_at(now.hall))}};
   const Run& run = *runs.back();
   const auto reach = reaches_.find(run.id);
   if (reach == reaches_.end() || !reach->second.newest) {
@@ -240,15 +259,18 @@ Sending SeriesIntake::sending(Now now) const {
 
 bool SeriesIntake::has_passed(TrainKey train) const {
   const auto found = progress_.find(train.run);
-  return found != progress_.end() && (found->second.has_left || train.train <= found->second.through);
+  return found != progress_.end() &&
+         (found->second.has_left || train.train <= found->second.through);
 }
 
 ReadoutFault SeriesIntake::why_absent(TrainKey train) const {
   const Run* run = catalog_.find(train.run);
-  const Heard* series = run != nullptr && run->settings.series ? find(run->settings.series->id) : nullptr;
+  const Heard* series =
+      run != nullptr && run->settings.series ? find(run->settings.series->id) : nullptr;
   // An earlier life of this front-end may have had it.
-  if (series == nullptr || (!series->is_seen_from_start &&
-                            (!series->first_image || train.train - run->first < series->first_number))) {
+  if (series == nullptr ||
+      (!series->is_seen_from_start &&
+       (!series->first_image || train.train - run->first < series->first_number))) {
     return {Reason::not_read_out};
   }
   return {Reason::nothing_came, "did not send the image"};
@@ -256,8 +278,9 @@ ReadoutFault SeriesIntake::why_absent(TrainKey train) const {
 
 std::vector<std::string> SeriesIntake::warnings(Instant now) const {
   if (!stray_at_ || now - *stray_at_ > kWarnOfStraysFor) return {};
-  return {"images are coming that are not of the run's series, and are kept out; a run takes the first "
-          "series whose first image comes after `run start`"};
+  return {
+      "images are coming that are not of the run's series, and are kept out; a run takes the first "
+      "series whose first image comes after `run start`"};
 }
 
 std::vector<ReadFrame> SeriesIntake::take_sample(unsigned frames) {
@@ -265,8 +288,11 @@ std::vector<ReadFrame> SeriesIntake::take_sample(unsigned frames) {
   const std::optional<SeriesImage> image = std::exchange(sample_, {});
   if (!image) return sample;
   for (const SeriesImage::Channel& channel : image->channels | std::views::take(frames)) {
-    const Bytes pixels = channel.chunk.empty() ? channel.pixels : Bytes::allocate(detector_.shape.frame_bytes());
-    if (!channel.chunk.empty() && !decode_plain(detector_.shape, channel.chunk.span(), pixels.span())) return {};
+    const Bytes pixels =
+        channel.chunk.empty() ? channel.pixels : Bytes::allocate(detector_.shape.frame_bytes());
+    if (!channel.chunk.empty() &&
+        !decode_plain(detector_.shape, channel.chunk.span(), pixels.span()))
+      return {};
     sample.push_back({pixels});
   }
   return sample;

@@ -91,11 +91,12 @@ class SeriesIntake {
   std::map<RunId, RunProgress> progress_;
   std::optional<SeriesOffer> offer_;
   std::optional<SeriesImage> sample_;
-  bool is_drained_ = true;     // The source had no more messages,
-  Instant drained_at_;         // and when that was last so.
+  bool is_drained_ = true;      // The source had no more messages,
+  Instant drained_at_;          // and when that was last so.
   bool can_take_more_ = false;  // It stopped only to give other work its turn.
   std::uint64_t kept_out_ = 0;
-  std::optional<Instant> stray_at_;  // When a run last had to do without an image of another series.
+  std::optional<Instant>
+      stray_at_;  // When a run last had to do without an image of another series.
 };
 
 }  // namespace trainline

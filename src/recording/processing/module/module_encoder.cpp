@@ -73,7 +73,8 @@ ModuleRecipe ModuleRecipe::unjudged() const {
           .judges = false};
 }
 
-void list_spots(FoundSpots found, const ModuleRecipe& recipe, unsigned position, FrameSummary& summary) {
+void list_spots(FoundSpots found, const ModuleRecipe& recipe, unsigned position,
+                FrameSummary& summary) {
   summary.doubt = found.doubt;
   summary.spot_count = found.spots.size();
   keep_strongest(found.spots, most_listed_spots(recipe.shape));
@@ -193,7 +194,8 @@ class ModuleEncoder::Job {
     summary.is_unmeasured = !corrector.fits(pulse.cell, frame.mode) ||
                             (maps && maps->is_mostly_blind(recipe_.shape, pulse.cell, frame.mode));
     if (summary.is_unmeasured || !tools_.spots) return;
-    list_spots(tools_.spots->find(frame.words, pulse, frame.mode, sums, counts), recipe_, frame.position, summary);
+    list_spots(tools_.spots->find(frame.words, pulse, frame.mode, sums, counts), recipe_,
+               frame.position, summary);
   }
 
   void encode(const Frame& frame, std::span<const std::byte> words, FrameSummary& summary) {
@@ -250,7 +252,8 @@ ModuleEncoder::ModuleEncoder(ModuleRecipe recipe, Bytes constants)
     : recipe_(std::move(recipe)),
       constants_(recipe_.constants_crc ? std::move(constants) : Bytes{}),
       basis_(recipe_.basis()),
-      is_calibrated_(constants_.empty() ? recipe_.shape.counts_photons : has_dark_frames(recipe_.shape, constants_)) {
+      is_calibrated_(constants_.empty() ? recipe_.shape.counts_photons
+                                        : has_dark_frames(recipe_.shape, constants_)) {
   check(constants_.empty() != recipe_.constants_crc.has_value() &&
             (recipe_.form == Processing::raw || !constants_.empty()),
         "a recipe has its constants");

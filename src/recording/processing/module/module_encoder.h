@@ -60,7 +60,8 @@ struct ReadFrames {
 };
 
 // Notes in a frame's summary what the search has found.
-void list_spots(FoundSpots found, const ModuleRecipe& recipe, unsigned position, FrameSummary& summary);
+void list_spots(FoundSpots found, const ModuleRecipe& recipe, unsigned position,
+                FrameSummary& summary);
 
 class Corrector;
 

@@ -59,8 +59,8 @@ bool unpack(ConstBytes packed, std::span<std::byte> out) {
 // Each 64-bit lane is a matrix of 8 x 8 bits.
 __m128i transpose_bits(__m128i lanes) {
   const auto exchange = [&](int distance, std::int64_t mask) {
-    const __m128i differing = _mm_and_si128(_mm_xor_si128(lanes, _mm_srli_epi64(lanes, distance)),
-                                            _mm_set1_epi64x(mask));
+    const __m128i differing =
+        _mm_and_si128(_mm_xor_si128(lanes, _mm_srli_epi64(lanes, distance)), _mm_set1_epi64x(mask));
     lanes = _mm_xor_si128(_mm_xor_si128(lanes, differing), _mm_slli_epi64(differing, distance));
   };
   exchange(7, 0x00AA00AA00AA00AA);
@@ -90,7 +90,9 @@ std::pair<std::span<std::byte>, std::span<std::byte>> room_for_block(std::size_t
 }  // namespace
 
 // LZ4 adds at most a 255th, and 16 bytes to each block.
-std::size_t max_bslz4_bytes(std::size_t frame_bytes) { return frame_bytes + frame_bytes / 64 + 128; }
+std::size_t max_bslz4_bytes(std::size_t frame_bytes) {
+  return frame_bytes + frame_bytes / 64 + 128;
+}
 
 bool is_bslz4(ConstBytes chunk, std::size_t pixel_bytes, std::size_t frame_bytes) {
   return chunk.size() <= max_bslz4_bytes(frame_bytes) &&
@@ -104,7 +106,8 @@ std::size_t encode_bslz4(ConstBytes frame, std::size_t pixel_bytes, std::span<st
   boost::endian::store_big_u32(begin + 8, kUsualBlockBytes);
   std::size_t end = kHeaderBytes;
   while (frame.size() >= 8 * pixel_bytes) {
-    const std::size_t size = std::min(kUsualBlockBytes, frame.size() / (8 * pixel_bytes) * (8 * pixel_bytes));
+    const std::size_t size =
+        std::min(kUsualBlockBytes, frame.size() / (8 * pixel_bytes) * (8 * pixel_bytes));
     const auto [bytes, bits] = room_for_block(size);
     split_into_planes(frame.first(size), pixel_bytes, bytes);
     transpose_bits(bytes);
@@ -112,9 +115,10 @@ std::size_t encode_bslz4(ConstBytes frame, std::size_t pixel_bytes, std::span<st
     for (std::size_t at = 0; at < size; at += plane) {
       split_into_planes(bytes.subspan(at, plane), 8, bits.subspan(at, plane));
     }
-    const int length = LZ4_compress_default(
-        reinterpret_cast<const char*>(bits.data()), reinterpret_cast<char*>(begin + end + kLengthBytes),
-        static_cast<int>(size), LZ4_compressBound(static_cast<int>(size)));
+    const int length =
+        LZ4_compress_default(reinterpret_cast<const char*>(bits.data()),
+                             reinterpret_cast<char*>(begin + end + kLengthBytes),
+                             static_cast<int>(size), LZ4_compressBound(static_cast<int>(size)));
     boost::endian::store_big_u32(begin + end, length);
     end += kLengthBytes + length;
     frame = frame.subspan(size);
@@ -141,12 +145,12 @@ bool decode_bslz4(ConstBytes chunk, std::size_t pixel_bytes, std::span<std::byte
 }
 
 bool decode_framed_lz4(ConstBytes chunk, std::span<std::byte> frame) {
-  return for_each_block(chunk, 1, frame.size(),
-                        [&](ConstBytes packed, std::size_t first, std::size_t size) {
-                          if (packed.size() != size) return unpack(packed, frame.subspan(first, size));
-                          std::ranges::copy(packed, frame.subspan(first).begin());  // It did not shrink.
-                          return true;
-                        });
+  return for_each_block(
+      chunk, 1, frame.size(), [&](ConstBytes packed, std::size_t first, std::size_t size) {
+        if (packed.size() != size) return unpack(packed, frame.subspan(first, size));
+        std::ranges::copy(packed, frame.subspan(first).begin());  // It did not shrink.
+        return true;
+      });
 }
 
 }  // namespace trainline

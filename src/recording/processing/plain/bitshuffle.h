@@ -3,8 +3,9 @@
 #include <cstddef>
 #include <span>
 
-// Chunks of HDF5's filter 32008 with LZ4. Its header has the unpacked size and that of a block. Each
-// block is a length, and the LZ4 of its pixels' bit planes. Up to 7 last pixels follow as they are.
+// Chunks of HDF5's filter 32008 with LZ4. Its header has the unpacked size and that of a block.
+// Each block is a length, and the LZ4 of its pixels' bit planes. Up to 7 last pixels follow as they
+// are.
 namespace trainline {
 
 // No chunk that `is_bslz4` accepts is larger.

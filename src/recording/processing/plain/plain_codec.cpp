@@ -24,7 +24,8 @@ std::size_t deflate_planes(std::span<std::byte> planes, std::span<std::byte> out
   isal_zstream stream;
   isal_deflate_stateless_init(&stream);
   stream.level = 1;
-  stream.level_buf = reinterpret_cast<std::uint8_t*>(at_least(tables, ISAL_DEF_LVL1_DEFAULT).data());
+  stream.level_buf =
+      reinterpret_cast<std::uint8_t*>(at_least(tables, ISAL_DEF_LVL1_DEFAULT).data());
   stream.level_buf_size = ISAL_DEF_LVL1_DEFAULT;
   stream.gzip_flag = IGZIP_ZLIB;
   stream.end_of_stream = 1;
@@ -39,7 +40,9 @@ std::size_t deflate_planes(std::span<std::byte> planes, std::span<std::byte> out
 }  // namespace
 
 // Deflate adds less: 5 bytes to each 64 KiB that it stores.
-std::size_t max_plain_chunk_bytes(const Shape& shape) { return max_bslz4_bytes(shape.frame_bytes()); }
+std::size_t max_plain_chunk_bytes(const Shape& shape) {
+  return max_bslz4_bytes(shape.frame_bytes());
+}
 
 Bytes encode_plain(const Shape& shape, std::span<const std::byte> frame) {
   check(frame.size() == shape.frame_bytes(), "a frame is whole");
@@ -53,7 +56,8 @@ Bytes encode_plain(const Shape& shape, std::span<const std::byte> frame) {
   return Bytes::copy_of(room.first(deflate_planes(planes, room)));
 }
 
-bool decode_plain(const Shape& shape, std::span<const std::byte> chunk, std::span<std::byte> frame) {
+bool decode_plain(const Shape& shape, std::span<const std::byte> chunk,
+                  std::span<std::byte> frame) {
   check(frame.size() == shape.frame_bytes(), "a frame is whole");
   if (shape.compression == Compression::bslz4) {
     return decode_bslz4(chunk, bytes_of(shape.pixel), frame);

@@ -14,7 +14,8 @@ PlainEncoder::PlainEncoder(const ModuleRecipe& recipe)
   left_out_.emplace(recipe.shape, recipe.module, recipe.tuning.spots, recipe.place);
 }
 
-void PlainEncoder::add(const ReadFrame& frame, unsigned position, bool encodes, EncodedFrames& out) const {
+void PlainEncoder::add(const ReadFrame& frame, unsigned position, bool encodes,
+                       EncodedFrames& out) const {
   FrameSummary& summary = out.summaries.emplace_back();
   if (recipe_.judges && recipe_.shape.counts_photons) judge(frame, position, summary);
   if (!encodes) return;
@@ -22,8 +23,8 @@ void PlainEncoder::add(const ReadFrame& frame, unsigned position, bool encodes, 
       frame.chunk.empty() ? encode_plain(recipe_.shape, frame.words.span()) : frame.chunk);
   summary.bytes = bytes.size();
   summary.crc = crc32c(bytes.span());
-  Chunk& chunk = out.chunks.emplace_back(
-      Chunk{.size = summary.bytes, .position = position, .named_cell = frame.cell, .mode = frame.mode});
+  Chunk& chunk = out.chunks.emplace_back(Chunk{
+      .size = summary.bytes, .position = position, .named_cell = frame.cell, .mode = frame.mode});
   if (!recipe_.pulses.empty()) chunk.pulse = pulse_at(recipe_.pulses, position);
 }
 

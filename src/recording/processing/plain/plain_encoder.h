@@ -9,7 +9,8 @@
 
 namespace trainline {
 
-// A ModuleEncoder's work on plain frames (plain_codec.h). Any number of threads may use one at once.
+// A ModuleEncoder's work on plain frames (plain_codec.h). Any number of threads may use one at
+// once.
 class PlainEncoder {
  public:
   // The recipe must outlive it.

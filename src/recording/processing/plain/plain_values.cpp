@@ -27,7 +27,8 @@ Pixel value_at(const std::byte* frame, std::size_t index) {
 template <class Pixel>
 Pixel highest_valid(std::uint32_t saturation) {
   constexpr Pixel kMost = std::numeric_limits<Pixel>::max();
-  const bool is_lower = saturation != 0 && static_cast<double>(saturation) < static_cast<double>(kMost);
+  const bool is_lower =
+      saturation != 0 && static_cast<double>(saturation) < static_cast<double>(kMost);
   return is_lower ? static_cast<Pixel>(saturation) : kMost;
 }
 
@@ -46,7 +47,8 @@ template <class Pixel>
 void add_light(const std::byte* frame, std::size_t first, std::size_t end, double lit_photons,
                Pixel highest, CountedLight& light) {
   constexpr bool kIsFloat = std::is_floating_point_v<Pixel>;
-  const auto above = static_cast<Pixel>(std::min<double>(lit_photons, std::numeric_limits<Pixel>::max()));
+  const auto above =
+      static_cast<Pixel>(std::min<double>(lit_photons, std::numeric_limits<Pixel>::max()));
   std::uint32_t lit = 0;
   std::uint32_t saturated = 0;
   std::uint64_t sum = 0;
@@ -69,7 +71,8 @@ void add_light(const std::byte* frame, std::size_t first, std::size_t end, doubl
 
 }  // namespace
 
-PlainValues::PlainValues(const Shape& shape, unsigned module, const std::optional<ImageSeries>& series)
+PlainValues::PlainValues(const Shape& shape, unsigned module,
+                         const std::optional<ImageSeries>& series)
     : shape_(shape), module_(module) {
   if (!series) return;
   saturation_ = series->saturation;
@@ -99,17 +102,20 @@ void PlainValues::for_unmasked(Stretch within, Use use) const {
 }
 
 void PlainValues::render(std::span<const std::byte> frame, std::span<float> out) const {
-  check(frame.size() == shape_.frame_bytes() && out.size() == shape_.frame_pixels(), "frames are whole");
+  check(frame.size() == shape_.frame_bytes() && out.size() == shape_.frame_pixels(),
+        "frames are whole");
   with_pixel_type(shape_.pixel, [&]<class Pixel>(Pixel) {
     const Pixel highest = highest_valid<Pixel>(saturation_);
     const bool takes_any = !shape_.counts_photons;
     const std::byte* const pixels = frame.data();
     for (std::size_t i = 0; i < out.size(); ++i) {
       const auto value = value_at<Pixel>(pixels, i);
-      out[i] = takes_any || (is_count(value) && value <= highest) ? static_cast<float>(value) : kNotCounted;
+      out[i] = takes_any || (is_count(value) && value <= highest) ? static_cast<float>(value)
+                                                                  : kNotCounted;
     }
   });
-  for (const auto& [first, end] : masked_) std::ranges::fill(out.subspan(first, end - first), kNotCounted);
+  for (const auto& [first, end] : masked_)
+    std::ranges::fill(out.subspan(first, end - first), kNotCounted);
 }
 
 bool PlainValues::render_chunk(std::span<const std::byte> chunk, std::span<float> out) const {
@@ -118,12 +124,14 @@ bool PlainValues::render_chunk(std::span<const std::byte> chunk, std::span<float
   return !frame.empty();
 }
 
-void PlainValues::measure(std::span<const std::byte> frame, const Tuning& tuning, FrameSummary& summary) const {
+void PlainValues::measure(std::span<const std::byte> frame, const Tuning& tuning,
+                          FrameSummary& summary) const {
   check(frame.size() == shape_.frame_bytes(), "frames are whole");
   const auto add = [&](Stretch stretch, CountedLight& light) {
     with_pixel_type(shape_.pixel, [&]<class Pixel>(Pixel) {
       for_unmasked(stretch, [&](std::size_t first, std::size_t end) {
-        add_light(frame.data(), first, end, tuning.lit_photons, highest_valid<Pixel>(saturation_), light);
+        add_light(frame.data(), first, end, tuning.lit_photons, highest_valid<Pixel>(saturation_),
+                  light);
       });
     });
   };
@@ -144,9 +152,11 @@ void PlainValues::measure(std::span<const std::byte> frame, const Tuning& tuning
 }
 
 void PlainValues::narrow(std::span<const std::byte> frame, std::span<std::uint16_t> counts) const {
-  check(frame.size() == shape_.frame_bytes() && counts.size() == shape_.frame_pixels(), "frames are whole");
+  check(frame.size() == shape_.frame_bytes() && counts.size() == shape_.frame_pixels(),
+        "frames are whole");
   with_pixel_type(shape_.pixel, [&]<class Pixel>(Pixel) {
-    constexpr auto kHighest = static_cast<Pixel>(std::min<double>(kUnknownCount - 1, std::numeric_limits<Pixel>::max()));
+    constexpr auto kHighest =
+        static_cast<Pixel>(std::min<double>(kUnknownCount - 1, std::numeric_limits<Pixel>::max()));
     const std::byte* const pixels = frame.data();
     for (std::size_t i = 0; i < counts.size(); ++i) {
       const auto value = value_at<Pixel>(pixels, i);

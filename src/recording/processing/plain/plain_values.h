@@ -28,7 +28,8 @@ class PlainValues {
 
   // Fills in a counter's lit pixels, their photons, the regions, and the saturated pixels.
   void measure(std::span<const std::byte> frame, const Tuning& tuning, FrameSummary& summary) const;
-  // A counter's frame as find_spots takes it. A count that is too high for that becomes the highest.
+  // A counter's frame as find_spots takes it. A count that is too high for that becomes the
+  // highest.
   void narrow(std::span<const std::byte> frame, std::span<std::uint16_t> counts) const;
 
  private:

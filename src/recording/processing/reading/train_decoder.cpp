@@ -33,7 +33,8 @@ std::optional<std::vector<Chunk>> chunks_at(const Bytes& piece, std::uint32_t of
 // `decode(decoder, slot, piece, chunks, place)` puts each chunk's frame in `place(its index)`, or
 // returns false.
 template <class Pixel, class Decode>
-void share_out(const TrainPieces& train, std::span<Pixel> out, unsigned threads, Pixel absent, Decode decode) {
+void share_out(const TrainPieces& train, std::span<Pixel> out, unsigned threads, Pixel absent,
+               Decode decode) {
   if (out.empty()) return;
   const std::size_t frames = train.positions.size();
   const std::size_t pixels = out.size() / frames / train.modules;
@@ -72,11 +73,14 @@ void share_out(const TrainPieces& train, std::span<Pixel> out, unsigned threads,
 
 // `decode(chunk, place)` returns false if it cannot.
 template <class Pixel, class Decode>
-void share_out_plain(const TrainPieces& train, std::span<Pixel> out, unsigned threads, Decode decode) {
+void share_out_plain(const TrainPieces& train, std::span<Pixel> out, unsigned threads,
+                     Decode decode) {
   share_out(train, out, threads, no_value<Pixel>(),
-            [&](ChunkDecoder&, std::size_t, const Bytes& piece, std::span<const Chunk> chunks, auto place) {
+            [&](ChunkDecoder&, std::size_t, const Bytes& piece, std::span<const Chunk> chunks,
+                auto place) {
               std::size_t at = 0;
-              return std::ranges::all_of(chunks_in(piece, chunks), [&](auto chunk) { return decode(chunk, place(at++)); });
+              return std::ranges::all_of(chunks_in(piece, chunks),
+                                         [&](auto chunk) { return decode(chunk, place(at++)); });
             });
 }
 
@@ -86,25 +90,32 @@ template <class Pixel>
 void decode_train(const TrainPieces& train, std::span<Pixel> out, unsigned threads,
                   const PutFrame<Pixel>& put) {
   share_out(train, out, threads, std::numeric_limits<Pixel>::quiet_NaN(),  // 0 in integers.
-            [&](ChunkDecoder& decoder, std::size_t slot, const Bytes& piece, std::span<const Chunk> chunks, auto place) {
-              const auto take = [&](std::size_t at, Planes planes) { put(slot, chunks[at], planes, place(at)); };
+            [&](ChunkDecoder& decoder, std::size_t slot, const Bytes& piece,
+                std::span<const Chunk> chunks, auto place) {
+              const auto take = [&](std::size_t at, Planes planes) {
+                put(slot, chunks[at], planes, place(at));
+              };
               return decoder.decode(chunks_in(piece, chunks), train.frame_words, take);
             });
 }
 
-void decode_plain_train(const TrainPieces& train, const Shape& shape, std::span<std::byte> out, unsigned threads) {
+void decode_plain_train(const TrainPieces& train, const Shape& shape, std::span<std::byte> out,
+                        unsigned threads) {
   with_pixel_type(shape.pixel, [&]<class Pixel>(Pixel) {
     const std::span pixels(reinterpret_cast<Pixel*>(out.data()), out.size() / sizeof(Pixel));
-    share_out_plain(train, pixels, threads, [&](std::span<const std::byte> chunk, std::span<Pixel> place) {
-      return decode_plain(shape, chunk, std::as_writable_bytes(place));
-    });
+    share_out_plain(train, pixels, threads,
+                    [&](std::span<const std::byte> chunk, std::span<Pixel> place) {
+                      return decode_plain(shape, chunk, std::as_writable_bytes(place));
+                    });
   });
 }
 
-void render_plain_train(const TrainPieces& train, const PlainValues& values, std::span<float> out, unsigned threads) {
-  share_out_plain(train, out, threads, [&](std::span<const std::byte> chunk, std::span<float> place) {
-    return values.render_chunk(chunk, place);
-  });
+void render_plain_train(const TrainPieces& train, const PlainValues& values, std::span<float> out,
+                        unsigned threads) {
+  share_out_plain(train, out, threads,
+                  [&](std::span<const std::byte> chunk, std::span<float> place) {
+                    return values.render_chunk(chunk, place);
+                  });
 }
 
 template void decode_train(const TrainPieces&, std::span<std::uint16_t>, unsigned,

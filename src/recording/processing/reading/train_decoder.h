@@ -38,8 +38,10 @@ void decode_train(const TrainPieces& train, std::span<Pixel> out, unsigned threa
                   const PutFrame<Pixel>& put);
 
 // The same for plain frames, in their own type. A module that the train lacks has `no_value`.
-void decode_plain_train(const TrainPieces& train, const Shape& shape, std::span<std::byte> out, unsigned threads);
+void decode_plain_train(const TrainPieces& train, const Shape& shape, std::span<std::byte> out,
+                        unsigned threads);
 // As PlainValues::render gives them.
-void render_plain_train(const TrainPieces& train, const PlainValues& values, std::span<float> out, unsigned threads);
+void render_plain_train(const TrainPieces& train, const PlainValues& values, std::span<float> out,
+                        unsigned threads);
 
 }  // namespace trainline
