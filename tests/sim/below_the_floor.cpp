@@ -14,18 +14,28 @@ constexpr Duration kLimit = 180s;
 constexpr Duration kToNotice = 30s;
 constexpr Duration kToGiveUp = 30s;
 
-// By attempt.
-std::map<AttemptId, ModuleSet> modules_on(const Hall& hall, StorageSet nodes, const Run& run,
-                                          TrainId train) {
-  std::map<AttemptId, ModuleSet> found;
+// By attempt, whose key names no part.
+std::map<PieceKey, ModuleSet> modules_on(const Hall& hall, StorageSet nodes, const Run& run,
+                                         TrainId train) {
+  std::map<PieceKey, ModuleSet> found;
   const RangeKey range = run.range_of(train);
   for (const unsigned node : nodes.members()) {
     for (const auto& [name, file] : hall.disks[node].image().files) {
       if (name.range != range) continue;
       for (const auto& [key, record] : file.records) {
-        if (key.train != train || record.damaged || key.attempt == kTrialAttempt) continue;
-        ModuleSet& modules = found[key.attempt];
-        if (key.part.kind == Part::Kind::module) modules.insert(key.part.index);
+        const TrainBlock& block = record.piece.info.block;
+        if (key.train > train || run.last_of(TrainKey{run.id, key.train, block.count}) < train ||
+            record.damaged || key.attempt == kTrialAttempt) {
+          continue;
+        }
+        const auto lacks_it = [&, &key = key](const BlockGap& gap) {
+          return gap.modules.contains(key.part.index) &&
+                 gap.trains.contains((train - key.train) / run.step());
+        };
+        ModuleSet& modules = found[{range, key.train, key.attempt, {}}];
+        if (key.part.kind == Part::Kind::module && std::ranges::none_of(block.gaps, lacks_it)) {
+          modules.insert(key.part.index);
+        }
       }
     }
   }
@@ -48,7 +58,7 @@ std::vector<TrainKey> open_trains(const Catalog& catalog) {
 bool have_all_modules(const Hall& hall, StorageSet nodes, const Run& run, TrainId train) {
   return std::ranges::any_of(modules_on(hall, nodes, run, train), [&](const auto& it) {
     return it.second.size() == run.settings.shape.modules &&
-           run.is_in_tune({.train = train, .outcome = Outcome::complete, .attempt = it.first});
+           run.is_in_tune({.train = it.first.train, .outcome = Outcome::complete, .attempt = it.first.attempt});
   });
 }
 
@@ -75,8 +85,8 @@ void outlast_the_patience(Hall& hall, StorageSet storing, const Action& mend) {
   mend();
   hall.await(is_all_decided, kLimit);
   for (const TrainKey key : whole) {
-    const auto found = hall.checker.trains().find(key);
-    if (found == hall.checker.trains().end() || !found->second.verdict.saved()) {
+    const Checker::Train* found = hall.checker.deciding(key);
+    if (found == nullptr || !found->row(key.train)->saved()) {
       world.fail("{} lacked only parity, and was not saved once storage was back", show(key));
     }
   }

@@ -1,3 +1,4 @@
+#include "catalog/ledger_row.h"
 #include "sim/causes.h"
 
 #include <fmt/format.h>
@@ -297,9 +298,11 @@ void Causes::check_status(NodeId builder) {
 }
 
 void Causes::on_verdict(const Run& run, const Verdict& verdict) {
-  const ModuleSet missing = ModuleSet::first(run.settings.shape.modules) - verdict.present();
-  check_reason(verdict.saved() ? "partial" : "lost", run, verdict.train, missing, verdict.reason);
-  offered_.erase({run.id, verdict.train});
+  for (const LedgerRow& row : rows_of(verdict, run.step())) {
+    const ModuleSet missing = ModuleSet::first(run.settings.shape.modules) - row.present();
+    check_reason(row.saved() ? "partial" : "lost", run, row.train, missing, row.reason);
+    offered_.erase({run.id, row.train});
+  }
 }
 
 // A builder's trace repeats the reasons that it hears and gives.
@@ -311,15 +314,26 @@ void Causes::on_message(NodeId from, NodeId to, const Message& message, bool dro
     if (run == nullptr || hall_.catalog().is_closed(train)) return;
     check_reason("trace", *run, train.train, missing, reason);
   };
+  const auto train_at = [&](TrainKey block, std::uint64_t offset) {
+    return TrainKey{block.run, block.train + offset * hall_.config.detector.beat.step};
+  };
   if (const auto* lack = std::get_if<Lack>(&message)) {
     ModuleSet own;
     own.insert(from.index);
-    check(lack->train, own, lack->reason);
+    std::uint32_t explained = 0;
+    for (const BlockGap& gap : lack->gaps) {
+      check(train_at(lack->train, gap.trains.offset), own, gap.reason);
+      explained += gap.trains.count;
+    }
+    if (explained < std::max(lack->train.count, 1U)) check(lack->train, own, lack->reason);
   } else if (const auto* abandon = std::get_if<Abandon>(&message); abandon && to.index == 0) {
     check(abandon->train, ModuleSet::first(hall_.config.detector.shape.modules), abandon->reason);
   } else if (const auto* offer = std::get_if<PieceOffer>(&message);
              offer && from.role == Role::builder) {
-    offered_[{offer->info.key.range.run, offer->info.key.train}].insert(to.index);
+    const PieceInfo& piece = offer->info;
+    for (std::uint32_t offset = 0; offset < std::max(piece.block.count, 1U); ++offset) {
+      offered_[train_at({piece.key.range.run, piece.key.train}, offset)].insert(to.index);
+    }
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/fields.h"
 #include "base/overloaded.h"
+#include "catalog/ledger_row.h"
 #include "processing/calibration/constants.h"
 #include "processing/parity/parity.h"
 #include "sim/programs.h"
@@ -14,10 +15,12 @@
 namespace trainline::sim {
 
 void count_in(Tally& tally, const Verdict& verdict) {
-  ++(verdict.outcome == Outcome::complete   ? tally.complete
-     : verdict.saved()                      ? tally.partial
-     : verdict.reason == Reason::no_trigger ? tally.unused
-                                            : tally.lost);
+  for (const LedgerRow& row : rows_of(verdict, 1)) {
+    ++(row.outcome == Outcome::complete   ? tally.complete
+       : row.saved()                      ? tally.partial
+       : row.reason == Reason::no_trigger ? tally.unused
+                                          : tally.lost);
+  }
 }
 
 bool is_same(const Verdict& one, const Verdict& other) {
@@ -82,20 +85,66 @@ void Checker::on_start(const Run& run) {
   }
 }
 
-void Checker::on_verdict(const Run& run, const Verdict& verdict) {
-  const TrainKey key{run.id, verdict.train};
-  const auto [entry, first] = trains_.try_emplace(key, Train{verdict, world_.wall()});
-  if (!first) return world_.fail("{} has a second verdict", show(key));
-  if (!run.contains(verdict.train)) return world_.fail("{} is not of its run", show(key));
+TrainKey Checker::key_of(RunId run, const Verdict& verdict) const {
+  return {run, verdict.train + verdict.live().at(0).offset * std::uint64_t{config_.detector.beat.step}};
+}
 
-  const unsigned present = verdict.present().size();
-  const Outcome outcome = verdict.good().size() == run.settings.shape.modules ? Outcome::complete
-                          : present == 0                                      ? Outcome::lost
-                                                                              : Outcome::partial;
-  if (verdict.outcome != outcome) world_.fail("{} misnames its outcome", show(key));
-  if ((verdict.reason == Reason::none) != (outcome == Outcome::complete)) {
-    world_.fail("{} is {}, with the wrong kind of reason", show(key), outcome_name(outcome));
+// No cell has more verdicts than trains.
+const Checker::Train* Checker::find_near(TrainKey key, const std::function<bool(const Train&)>& is_it) const {
+  const unsigned most = config_.hall.block_trains;
+  auto entry = trains_.lower_bound(key);
+  for (unsigned back = 1; back < most && entry != trains_.begin(); ++back) --entry;
+  for (unsigned left = 2 * most - 1; left > 0 && entry != trains_.end(); --left, ++entry) {
+    if (entry->first.run == key.run && is_it(entry->second)) return &entry->second;
   }
+  return nullptr;
+}
+
+const Checker::Train* Checker::deciding(TrainKey key) const {
+  return find_near(key, [key](const Train& it) { return it.row(key.train) != nullptr; });
+}
+
+const Checker::Train* Checker::saved_with(const PieceKey& piece) const {
+  return find_near({piece.range.run, piece.train}, [&](const Train& it) {
+    return it.verdict.saved() && it.verdict.key(piece.range, piece.part) == piece;
+  });
+}
+
+const LedgerRow* Checker::Train::row(TrainId train) const {
+  const auto found = std::ranges::find(rows, train, &LedgerRow::train);
+  return found == rows.end() ? nullptr : &*found;
+}
+
+// Each ID of the block has exactly one row from now on: this verdict's, or an earlier one's.
+void Checker::check_rows(const Run& run, const Train& train) {
+  for (std::uint32_t offset = 0; offset < train.verdict.trains(); ++offset) {
+    const TrainKey key{run.id, train.verdict.train + offset * run.step()};
+    const LedgerRow* row = train.row(key.train);
+    const bool is_open = deciding(key) == nullptr;
+    if (row == nullptr) {
+      if (is_open && run.contains(key.train)) world_.fail("{} is trimmed, but open", show(key));
+      continue;
+    }
+    if (!is_open) return world_.fail("{} has a second verdict", show(key));
+    if (!run.contains(key.train)) return world_.fail("{} is not of its run", show(key));
+    if (run.cell_of(key.train) != run.cell_of(train.verdict.train)) {
+      return world_.fail("the block of {} crosses the edge of a cell", show(key));
+    }
+    const Outcome outcome = row->good().size() == run.settings.shape.modules ? Outcome::complete
+                            : row->present().empty()                         ? Outcome::lost
+                                                                             : Outcome::partial;
+    if (row->outcome != outcome) world_.fail("{} misnames its outcome", show(key));
+    if ((row->reason == Reason::none) != (outcome == Outcome::complete)) {
+      world_.fail("{} is {}, with the wrong kind of reason", show(key), outcome_name(outcome));
+    }
+  }
+}
+
+void Checker::on_verdict(const Run& run, const Verdict& verdict) {
+  Train train{.verdict = verdict, .committed = world_.wall(), .rows = rows_of(verdict, run.step())};
+  check_rows(run, train);
+  if (world_.failed()) return;
+  const auto entry = trains_.emplace(key_of(run.id, verdict), std::move(train)).first;
   if (on_decided) on_decided(run, verdict);
   if (!verdict.saved()) return;
 
@@ -166,10 +215,10 @@ void Checker::on_finished(const Run& run) {
   Tally tally;
   for (auto entry = trains_.lower_bound({run.id, {}});
        entry != trains_.end() && entry->first.run == run.id; ++entry) {
-    if (!run.contains(entry->first.train)) {
+    const Train& train = entry->second;
+    if (!run.contains(train.rows.back().train)) {
       world_.fail("{} was cut from its run after its verdict", show(entry->first));
     }
-    const Train& train = entry->second;
     count_in(tally, train.verdict);
     if (train.verdict.saved() && !world_.failed()) check_parity(run, train);
   }
@@ -206,14 +255,18 @@ void Checker::on_refused(std::uint64_t request) {
 }
 
 void Checker::on_fetched(TrainKey key, unsigned module, const Bytes& piece) {
-  if (piece.text() != trains_.at(key).pieces.at(module).text()) {
+  const auto has_it = [&](const Train& it) {
+    return it.verdict.train == key.train && module < it.pieces.size() &&
+           it.pieces[module].text() == piece.text();
+  };
+  if (find_near(key, has_it) == nullptr) {
     world_.fail("a client fetched wrong bytes for module {} of {}", module, show(key));
   }
 }
 
 void Checker::on_shown(RunId run, const Verdict& verdict) {
-  const auto found = trains_.find({run, verdict.train});
-  const auto [begin, end] = forgotten_.equal_range({run, verdict.train});
+  const auto found = trains_.find(key_of(run, verdict));
+  const auto [begin, end] = forgotten_.equal_range(key_of(run, verdict));
   if ((found == trains_.end() || !is_same(found->second.verdict, verdict)) &&
       std::none_of(begin, end,
                    [&](const auto& it) { return is_same(it.second.verdict, verdict); })) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/ledger_row.h"
 #include "config/config.h"
 #include "sim/confirmed.h"
 #include "sim/disk.h"
@@ -24,11 +26,15 @@ bool is_same(const Verdict& one, const Verdict& other);
 // It counts pieces for itself, and trusts neither the layout nor what any node says.
 class Checker {
  public:
-  // A train as it was when its verdict was committed.
+  // A train, or a block of them, as it was when its verdict was committed.
   struct Train {
     Verdict verdict;
     WallTime committed;
     std::vector<Bytes> pieces;  // By module, each checked against the detector's pixels.
+    std::vector<LedgerRow> rows;
+
+    // Null if the verdict does not count for that ID.
+    [[nodiscard]] const LedgerRow* row(TrainId train) const;
   };
 
   Checker(World& world, const Config& config, std::deque<Disk>& disks)
@@ -63,7 +69,11 @@ class Checker {
   [[nodiscard]] const Catalog& catalog_in_log() const {
     return unconfirmed_ ? *unconfirmed_ : catalog_;
   }
+  // By the ID of the first row.
   [[nodiscard]] const std::map<TrainKey, Train>& trains() const { return trains_; }
+  // The one that has a row for this ID, and the one that names this attempt. Null if there is none.
+  [[nodiscard]] const Train* deciding(TrainKey key) const;
+  [[nodiscard]] const Train* saved_with(const PieceKey& piece) const;
   // In any log.
   [[nodiscard]] bool has_saved(const std::string& source, TrainId train) const {
     return saved_of_sources_.contains({source, train});
@@ -91,6 +101,9 @@ class Checker {
   void on_epoch();
   void on_given_up();
   void on_start(const Run& run);
+  [[nodiscard]] TrainKey key_of(RunId run, const Verdict& verdict) const;
+  [[nodiscard]] const Train* find_near(TrainKey key, const std::function<bool(const Train&)>& is_it) const;
+  void check_rows(const Run& run, const Train& train);
   void on_verdict(const Run& run, const Verdict& verdict);
   void on_constants(const RecordConstants& record);
   void on_loss(const NoteLoss& note);
@@ -112,6 +125,7 @@ class Checker {
   [[nodiscard]] std::string exposure(RangeKey range, StorageSet up, Count count) const;
   [[nodiscard]] std::string misfiled(const Run& run, std::uint32_t range, StorageSet up) const;
   [[nodiscard]] bool is_sealed_in(unsigned node, const PieceKey& key) const;
+  [[nodiscard]] bool has_lost(const Run& run, const PieceInfo& piece) const;
   [[nodiscard]] std::string leftover(unsigned node, StorageSet up) const;
 
   World& world_;

@@ -79,9 +79,11 @@ void Checker::remember_ledger(RangeKey range) {
 
 std::optional<Verdict> Checker::verdict_in_catalog(const Run& run, TrainId train) const {
   if (!run.has_verdict(train)) return std::nullopt;
-  if (run.verdicts.contains(train)) return run.verdicts.at(train);
-  const LedgerBlock& ledger = ledgers_.at(run.placement(run.range_of(train).index)->ledger);
-  return *std::ranges::find(ledger, train, &Verdict::train);
+  const Verdict* verdict = run.verdict_of(train);
+  if (verdict == nullptr) {
+    verdict = run.verdict_of(train, ledgers_.at(run.placement(run.range_of(train).index)->ledger));
+  }
+  return key_of(run.id, *verdict).train == train ? std::optional(*verdict) : std::nullopt;
 }
 
 // What no node in reach knew is forgotten, and such trains are decided again. From here on

@@ -177,7 +177,9 @@ void Checker::on_loss(const NoteLoss& note) {
   if (notes_of_harm_.contains(show(Command{note}))) return;
   const Run& run = *catalog_.find(note.range.run);
   for (const Train* train : trains_of(note.range)) {
-    for (const unsigned module : loss.modules_at(row_of(run, train->verdict.train)).members()) {
+    ModuleSet lost;
+    for (const LedgerRow& row : train->rows) lost = lost | loss.modules_at(row_of(run, row.train));
+    for (const unsigned module : lost.members()) {
       const PieceKey key = train->verdict.key(note.range, module_part(module));
       const StorageSet nodes = holders(key, Count::intact) & catalog_.roster().storage();
       if (!nodes.empty() && (nodes & loss.unheard).empty()) {
@@ -190,9 +192,7 @@ void Checker::on_loss(const NoteLoss& note) {
 void Checker::on_dropped(unsigned node, RangeKey range, const std::vector<PieceKey>& sound) {
   const Placement* placement = catalog_.placement(range);
   const auto is_last_copy = [this](const PieceKey& key) {
-    const auto train = trains_.find({key.range.run, key.train});
-    return key.part.kind == Part::Kind::module && train != trains_.end() &&
-           train->second.verdict.attempt == key.attempt &&
+    return key.part.kind == Part::Kind::module && saved_with(key) != nullptr &&
            holders(key, Count::also_destroyed).empty();
   };
   if (std::ranges::any_of(sound, is_last_copy)) {
@@ -202,10 +202,14 @@ void Checker::on_dropped(unsigned node, RangeKey range, const std::vector<PieceK
     if (placement != nullptr && placement->is_freed()) confirmed_.on_freed(range);
   }
   for (const PieceKey& key : sound) {
-    const auto train = trains_.find({key.range.run, key.train});
-    if (key.part.kind == Part::Kind::module && key.attempt != kTrialAttempt &&
-        train != trains_.end() && train->second.verdict.saved() &&
-        !train->second.verdict.has({key.part}) && !deleted_.contains(range.run)) {
+    const Train* own = saved_with(key);
+    if (key.part.kind != Part::Kind::module || key.attempt == kTrialAttempt ||
+        (own != nullptr && own->verdict.has({key.part})) || deleted_.contains(range.run)) {
+      continue;
+    }
+    const Train* train = deciding({key.range.run, key.train});
+    const LedgerRow* row = train == nullptr ? nullptr : train->row(key.train);
+    if (row != nullptr && row->saved() && !row->present().contains(key.part.index)) {
       return world_.fail("storage-{} removes {}, which its partial train lacks", node, show(key));
     }
   }
@@ -217,6 +221,16 @@ void Checker::on_dropped(unsigned node, RangeKey range, const std::vector<PieceK
 bool Checker::is_sealed_in(unsigned node, const PieceKey& key) const {
   const FileContents* contents = disks_[node].image().visible(file_of(key));
   return contents != nullptr && std::ranges::count(contents->unlisted, key) != 0;
+}
+
+// Complete attempts have all of its trains.
+bool Checker::has_lost(const Run& run, const PieceInfo& piece) const {
+  const TrainId last = run.last_of(TrainKey{run.id, piece.key.train, piece.block.count});
+  for (TrainId id = piece.key.train; id <= last; id = id + run.step()) {
+    const Train* train = deciding({run.id, id});
+    if (train == nullptr || train->verdict.outcome != Outcome::complete) return false;
+  }
+  return !run.in_doubt_through;
 }
 
 std::string Checker::leftover(unsigned node, StorageSet up) const {
@@ -244,20 +258,13 @@ std::string Checker::leftover(unsigned node, StorageSet up) const {
     // What the ledger does not call saved stays as it is, until its run is deleted.
     if (run->placement(name.range.index) == nullptr) continue;
     for (const auto& [key, record] : file.records) {
-      const auto train = trains_.find({run->id, key.train});
-      if (is_of_train(key.part) &&
-          (train == trains_.end() || !train->second.verdict.saved() ||
-           ((run->in_doubt_through || train->second.verdict.outcome == Outcome::partial) &&
-            train->second.verdict.attempt != key.attempt))) {
-        continue;
-      }
+      const Train* train = is_of_train(key.part) ? saved_with(key) : nullptr;
+      if (is_of_train(key.part) && train == nullptr && !has_lost(*run, record.piece.info)) continue;
       if (record.damaged) return complain("damage");
-      // on_dropped lets no node remove a sound module that a partial train lacks.
-      if (key.part.kind == Part::Kind::module && !train->second.verdict.has({key.part})) continue;
       if (!is_of_train(key.part)) continue;
-      if (train->second.verdict.attempt != key.attempt) {
-        return complain("the losing attempt " + show(key));
-      }
+      if (train == nullptr) return complain("the losing attempt " + show(key));
+      // on_dropped lets no node remove a sound module that a partial train lacks.
+      if (key.part.kind == Part::Kind::module && !train->verdict.has({key.part})) continue;
       if (run->placement(name.range.index)->is_freed()) return complain("the freed " + show(key));
       if (is_sealed_in(node, key)) continue;
       const auto is_in_use = [&, &key = key](unsigned holder) {
@@ -268,7 +275,7 @@ std::string Checker::leftover(unsigned node, StorageSet up) const {
       }
       // Even as the only copy it is about to go, so its loss on its own node is not yet mended.
       const Placement& placement = *run->placement(name.range.index);
-      if (layout_in(*run, placement, train->second.verdict).node_of(key.part) != node) {
+      if (layout_in(*run, placement, train->verdict).node_of(key.part) != node) {
         return complain("another node's " + show(key));
       }
     }
@@ -302,7 +309,8 @@ std::string Checker::unrest(StorageSet up) const {
     if (std::string why = leftover(node, up); !why.empty()) return why;
   }
   return saved.disowned([this](TrainKey key) {
-    return trains_.contains(key) ? trains_.at(key).verdict.present() : ModuleSet{};
+    const Train* train = deciding(key);
+    return train == nullptr ? ModuleSet{} : train->row(key.train)->present();
   });
 }
 

@@ -64,14 +64,16 @@ void check_cost(Hall& hall, const Run& run, const std::vector<Gap>& gaps) {
   if (run.end_cause == EndCause::hall_down) hall.world.fail("restarts interrupted the run");
   for (const auto& [key, train] : hall.checker.trains()) {
     if (key.run != run.id) continue;
-    const WallTime trigger = run.settings.beat.trigger_of(key.train);
-    ModuleSet missing = ModuleSet::first(run.settings.shape.modules) - train.verdict.present();
-    for (const Gap& gap : gaps) {
-      if (gap.from <= trigger && trigger <= gap.until) missing.erase(gap.module);
+    for (const LedgerRow& row : train.rows) {
+      const WallTime trigger = run.settings.beat.trigger_of(row.train);
+      ModuleSet missing = ModuleSet::first(run.settings.shape.modules) - row.present();
+      for (const Gap& gap : gaps) {
+        if (gap.from <= trigger && trigger <= gap.until) missing.erase(gap.module);
+      }
+      if (missing.empty()) continue;
+      hall.world.fail("a node did not rejoin without the control nodes: {} is {}: {}",
+                      show(TrainKey{run.id, row.train}), outcome_name(row.outcome), explain(row.reason));
     }
-    if (missing.empty()) continue;
-    hall.world.fail("a node did not rejoin without the control nodes: {} is {}: {}", show(key),
-                    outcome_name(train.verdict.outcome), explain(train.verdict.reason));
   }
 }
 

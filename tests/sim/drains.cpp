@@ -85,9 +85,7 @@ void await_drained(Hall& hall, unsigned node) {
   }
   for (const Disk::File& file : hall.disks[node].image().files | std::views::values) {
     for (const PieceKey& key : file.records | std::views::keys) {
-      const auto train = hall.checker.trains().find({key.range.run, key.train});
-      if (is_of_train(key.part) && train != hall.checker.trains().end() &&
-          train->second.verdict.saved() && train->second.verdict.attempt == key.attempt) {
+      if (is_of_train(key.part) && hall.checker.saved_with(key) != nullptr) {
         return hall.world.fail("storage-{} is called drained, but has {}", node, show(key));
       }
     }

@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/ledger_row.h"
 #include "sim/show.h"
 
 namespace trainline::sim {
 
 void SavedTrains::on_saved(const Run& run, const Verdict& verdict) {
   if (deleted_.contains(run.uid)) return;
-  saved_.emplace(TrainKey{run.id, verdict.train}, Saved{run.uid, verdict});
+  saved_.emplace(TrainKey{run.id, verdict.train}, Saved{run.uid, verdict, run.step()});
 }
 
 void SavedTrains::on_deleted(RunUid run) {
@@ -75,9 +76,13 @@ bool SavedTrains::is_destroyed_by(const std::vector<PieceKey>& removed, RangeKey
 }
 
 std::string SavedTrains::disowned(const std::function<ModuleSet(TrainKey)>& now) const {
-  for (const auto& [train, saved] : saved_) {
-    if (!given_up_.contains(saved.run) && now(train).size() < saved.verdict.present().size()) {
-      return show(train) + " was saved, and the catalog does not say so";
+  for (const auto& [block, saved] : saved_) {
+    if (given_up_.contains(saved.run)) continue;
+    for (const LedgerRow& row : rows_of(saved.verdict, saved.step)) {
+      const TrainKey train{block.run, row.train};
+      if (now(train).size() < row.present().size()) {
+        return show(train) + " was saved, and the catalog does not say so";
+      }
     }
   }
   return {};

@@ -44,6 +44,7 @@ class SavedTrains {
   struct Saved {
     RunUid run{};
     Verdict verdict;
+    std::uint64_t step = 1;
   };
 
   [[nodiscard]] bool exists_anywhere(const PieceKey& key) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/dark_runs.h"
+#include "catalog/ledger_row.h"
 #include "sim/below_the_floor.h"
 #include "sim/show.h"
 
@@ -26,28 +27,30 @@ void VerdictJudge::on_sent(NodeId from, const Message& message) {
 }
 
 void VerdictJudge::on_verdict(const Run& run, const Verdict& verdict) const {
-  if (!verdict.saved()) return check_more_than_parity_is_lacking(run, verdict);
-  if (hall_.catalog().find(run.settings.dark_run) == nullptr) return;
-  check_blanks_are_dropped(run, verdict);
-  check_constants_are_in_reach(run, verdict);
+  const bool has_constants = hall_.catalog().find(run.settings.dark_run) != nullptr;
+  for (const LedgerRow& row : rows_of(verdict, run.step())) {
+    if (!verdict.saved()) check_more_than_parity_is_lacking(run, row);
+    if (row.saved() && has_constants) check_blanks_are_dropped(run, row);
+  }
+  if (verdict.saved() && has_constants) check_constants_are_in_reach(run, verdict);
 }
 
 // A builder may keep frames that it knows are no hits only if it is out of touch with the catalog.
-void VerdictJudge::check_blanks_are_dropped(const Run& run, const Verdict& verdict) const {
+void VerdictJudge::check_blanks_are_dropped(const Run& run, const LedgerRow& row) const {
   // A module without constants could make any frame a hit.
-  if (run.settings.keep == Keep::all || !verdict.result ||
+  if (run.settings.keep == Keep::all || !row.result ||
       !modules_without_dark(*hall_.catalog().find(run.settings.dark_run)).empty()) {
     return;
   }
-  const auto excused = std::ranges::count_if(verdict.result->by_frame.reasons, [](FrameReason it) {
+  const auto excused = std::ranges::count_if(row.result->by_frame.reasons, [](FrameReason it) {
     return it == FrameReason::audit || it == FrameReason::bad_readout ||
            it == FrameReason::crowded || it == FrameReason::no_constants;
   });
-  if (verdict.outcome == Outcome::complete && verdict.frames == run.settings.shape.frames &&
-      verdict.result->hits + (run.settings.has_frame_notes() ? excused : 0) < verdict.frames &&
-      run.settings.beat.trigger_of(verdict.train) > builder_in_doubt_until_) {
+  if (row.outcome == Outcome::complete && row.frames == run.settings.shape.frames &&
+      row.result->hits + (run.settings.has_frame_notes() ? excused : 0) < row.frames &&
+      run.settings.beat.trigger_of(row.train) > builder_in_doubt_until_) {
     hall_.world.fail("{} keeps all frames, though no builder was in doubt of the tuning",
-                     show(TrainKey{run.id, verdict.train}));
+                     show(TrainKey{run.id, row.train}));
   }
 }
 
@@ -76,11 +79,11 @@ void VerdictJudge::check_constants_are_in_reach(const Run& run, const Verdict& v
   }
 }
 
-void VerdictJudge::check_more_than_parity_is_lacking(const Run& run, const Verdict& verdict) const {
-  if (!run.gives_up_on(verdict.train) &&
-      have_all_modules(hall_, verdict.more_on - verdict.maybe_more_on, run, verdict.train)) {
+void VerdictJudge::check_more_than_parity_is_lacking(const Run& run, const LedgerRow& row) const {
+  if (!run.gives_up_on(row.train) &&
+      have_all_modules(hall_, row.more_on - row.maybe_more_on, run, row.train)) {
     hall_.world.fail("{} is lost, though it lacks only parity and was not given up",
-                     show(TrainKey{run.id, verdict.train}));
+                     show(TrainKey{run.id, row.train}));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "catalog/ledger_row.h"
 #include "sim/hall.h"
 
 namespace trainline::sim {
@@ -15,9 +16,9 @@ class VerdictJudge {
   void on_verdict(const Run& run, const Verdict& verdict) const;
 
  private:
-  void check_blanks_are_dropped(const Run& run, const Verdict& verdict) const;
+  void check_blanks_are_dropped(const Run& run, const LedgerRow& row) const;
   void check_constants_are_in_reach(const Run& run, const Verdict& verdict) const;
-  void check_more_than_parity_is_lacking(const Run& run, const Verdict& verdict) const;
+  void check_more_than_parity_is_lacking(const Run& run, const LedgerRow& row) const;
 
   Hall& hall_;
   WallTime builder_in_doubt_until_{};
