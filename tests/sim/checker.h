@@ -110,6 +110,7 @@ class Checker {
   void on_finished(const Run& run);
   void read_pieces(const Run& run, Train& train);
   void check_frames(const Run& run, const Train& train);
+  void check_frames(const Run& run, const Train& train, const LedgerRow& row);
   void check_parity(const Run& run, const Train& train);
   void check_range(RangeKey range);
 
