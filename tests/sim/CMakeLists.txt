@@ -77,8 +77,8 @@ plant_bug(early_release recording/frontend/frontend.cpp
   "pull.offset + sent == fragment->size() ? buffer_.drop(pull.key, Reason::no_builder) : dispatcher_.on_pull(builder, *fragment,"
   "one fault cost too much")
 plant_bug(no_compare_and_swap recording/catalog/rules/verdicts.cpp
-  "if (run->has_verdict(verdict.train)"
-  "if (false"
+  "run->closed_in(verdict.train_key(run->id))"
+  "{}"
   "has a second verdict")
 plant_bug(delete_before_add recording/storage/range_repair.cpp
   "extras_can_go_ = is_settled_ && is_promised"
@@ -130,8 +130,8 @@ plant_bug(discard_past_the_end recording/storage/retention.cpp
   "return is_past_the_end(catalog, range) || run->deleted &&"
   "with no keep promise" --outages)
 plant_bug(drop_lost_trains recording/storage/retention.cpp
-  "return Fate::unlisted"
-  "return Fate::superseded"
+  "may_be_wanted ?"
+  "run.verdict_of(key.train, ledger) && run.verdict_of(key.train, ledger)->saved() && may_be_wanted ?"
   "with no keep promise" --outages)
 plant_bug(lose_on_any_nodes_word recording/control/runs/storage_word.cpp
   "<= protection.floor.any"

@@ -58,7 +58,9 @@ std::vector<TrainKey> open_trains(const Catalog& catalog) {
 bool have_all_modules(const Hall& hall, StorageSet nodes, const Run& run, TrainId train) {
   return std::ranges::any_of(modules_on(hall, nodes, run, train), [&](const auto& it) {
     return it.second.size() == run.settings.shape.modules &&
-           run.is_in_tune({.train = it.first.train, .outcome = Outcome::complete, .attempt = it.first.attempt});
+           run.is_in_tune({.train = it.first.train,
+                           .outcome = Outcome::complete,
+                           .attempt = it.first.attempt});
   });
 }
 

@@ -1,5 +1,5 @@
-#include "catalog/ledger_row.h"
 #include "sim/causes.h"
+#include "catalog/ledger_row.h"
 
 #include <fmt/format.h>
 

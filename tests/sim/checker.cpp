@@ -86,11 +86,13 @@ void Checker::on_start(const Run& run) {
 }
 
 TrainKey Checker::key_of(RunId run, const Verdict& verdict) const {
-  return {run, verdict.train + verdict.live().at(0).offset * std::uint64_t{config_.detector.beat.step}};
+  return {run,
+          verdict.train + verdict.live().at(0).offset * std::uint64_t{config_.detector.beat.step}};
 }
 
 // No cell has more verdicts than trains.
-const Checker::Train* Checker::find_near(TrainKey key, const std::function<bool(const Train&)>& is_it) const {
+const Checker::Train* Checker::find_near(TrainKey key,
+                                         const std::function<bool(const Train&)>& is_it) const {
   const unsigned most = config_.hall.block_trains;
   auto entry = trains_.lower_bound(key);
   for (unsigned back = 1; back < most && entry != trains_.begin(); ++back) --entry;

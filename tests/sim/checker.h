@@ -102,7 +102,8 @@ class Checker {
   void on_given_up();
   void on_start(const Run& run);
   [[nodiscard]] TrainKey key_of(RunId run, const Verdict& verdict) const;
-  [[nodiscard]] const Train* find_near(TrainKey key, const std::function<bool(const Train&)>& is_it) const;
+  [[nodiscard]] const Train* find_near(TrainKey key,
+                                       const std::function<bool(const Train&)>& is_it) const;
   void check_rows(const Run& run, const Train& train);
   void on_verdict(const Run& run, const Verdict& verdict);
   void on_constants(const RecordConstants& record);

@@ -72,7 +72,8 @@ void check_cost(Hall& hall, const Run& run, const std::vector<Gap>& gaps) {
       }
       if (missing.empty()) continue;
       hall.world.fail("a node did not rejoin without the control nodes: {} is {}: {}",
-                      show(TrainKey{run.id, row.train}), outcome_name(row.outcome), explain(row.reason));
+                      show(TrainKey{run.id, row.train}), outcome_name(row.outcome),
+                      explain(row.reason));
     }
   }
 }

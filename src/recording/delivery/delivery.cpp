@@ -19,11 +19,6 @@ constexpr Duration kShortestStep = 20ms;
 // did.
 constexpr int kLagFactor = 3;
 
-// Whole cells take turns one after another, and so do the smaller blocks of slow triggers.
-std::uint64_t turn_in(const Run& run, TrainId first) {
-  return run.cell_of(first) + (first - run.cell_first(first)) / run.step();
-}
-
 }  // namespace
 
 Delivery::Delivery(const Context& context, const RunSettings& settings, PieceKey first,
@@ -32,7 +27,8 @@ Delivery::Delivery(const Context& context, const RunSettings& settings, PieceKey
       settings_(context.view.rule_for(settings)),
       first_(first),
       max_piece_(piece_bytes.value_or(largest_piece(settings))),
-      number_(turn_in(*context.view.run(first.range.run), first.train)) {
+      number_(turn_number(*context.view.run(first.range.run), first.train)),
+      turn_(turn_id(*context.view.run(first.range.run), first.train)) {
   choose_layout();
 }
 
@@ -217,7 +213,7 @@ StorageSet Delivery::owing(const Layout& layout) const {
 // A track goes by the table of its run.
 const StorageTable* Delivery::table() const {
   const Run* run = context_.view.run(main_of(first_.range.run));
-  return run == nullptr ? nullptr : run->table_at(first_.train);
+  return run == nullptr ? nullptr : run->table_at(run->cell_first(first_.train));
 }
 
 // Nodes that are only slow are not left out if the train would then survive less. Whether they are
@@ -232,7 +228,7 @@ bool Delivery::may_spare(StorageSet slow, StorageSet nodes) const {
 // A piece that is on its way to a sound node stays there.
 Layout Delivery::wanted_layout(StorageSet nodes) const {
   const StorageTable* advice = table();
-  if (advice == nullptr) return lay_out(settings_, nodes, first_.train);
+  if (advice == nullptr) return lay_out(settings_, nodes, turn_);
   Layout layout = advice->layout_of(number_);
   const StorageSet resting = advice->relieved - layout.nodes();
   if (may_spare(resting, nodes)) nodes = nodes - resting;
@@ -245,7 +241,7 @@ Layout Delivery::wanted_layout(StorageSet nodes) const {
     if (!sent || !sound.contains(*sent) || !layout.node_of(part)) continue;
     (part.kind == Part::Kind::parity ? layout.parity : layout.modules)[part.index] = *sent;
   }
-  return fit_to(settings_, std::move(layout), nodes, sound, first_.train);
+  return fit_to(settings_, std::move(layout), nodes, sound, turn_);
 }
 
 // A node may refuse for a moment because it has not yet heard of the run, or once because
@@ -320,7 +316,7 @@ void Delivery::note_parking(StorageSet nodes, std::string_view cause) const {
   context_.view.note_parking();
   for (const unsigned node : nodes.members()) {
     context_.log.note_incident(
-        {first_.range.run, first_.train},
+        {first_.range.run, first_.train, block_.count},
         fmt::format("parked the pieces of {}, which {}", node_name(storage_node(node)), cause));
   }
 }

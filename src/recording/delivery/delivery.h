@@ -119,7 +119,8 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   WallTime triggered_at_{};
   FrameHeaders out_of_step_;
   TrainBlock block_;
-  std::uint64_t number_;        // Its turn in the table.
+  std::uint64_t number_;        // Its turn in the table,
+  TrainId turn_;                // and at the nodes that take what the table does not place.
   std::uint32_t revision_ = 0;  // Of the table that the layout follows.
   StorageSet behind_;
   std::map<unsigned, Refusals> refusals_;  // By node, until it accepts a piece.
