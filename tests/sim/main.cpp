@@ -31,6 +31,7 @@ struct Options {
   std::string symptom;
   Trace trace = Trace::off;
   Focus focus = Focus::all;
+  Travel travel = Travel::singly;
 };
 
 // In memory that all the processes share.
@@ -52,7 +53,7 @@ void work(const Options& options, Progress& progress, unsigned job) {
     ++progress.played;
     const itimerval limit{.it_value = {.tv_sec = kHangAfterCpuSeconds}};
     setitimer(ITIMER_PROF, &limit, nullptr);
-    const Result result = simulate(seed, options.trace, options.focus);
+    const Result result = simulate(seed, options.trace, options.focus, options.travel);
     if (!result.failure.empty() && result.failure.find(options.symptom) != std::string::npos) {
       report_failure(progress, seed, result.failure);
     }
@@ -155,6 +156,9 @@ int main(int argc, char** argv) {
       "Play only detectors with IDs, counters and clocks of their own");
   app.add_flag_callback(
       "--sources", [&] { options.focus = Focus::sources; }, "Play only halls with further sources");
+  app.add_flag_callback(
+      "--blocks", [&] { options.travel = Travel::in_blocks; },
+      "Let trains travel in blocks of up to 8. It combines with any of those");
   CLI11_PARSE(app, argc, argv);
   return play(options);
 }

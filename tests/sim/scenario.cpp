@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "catalog/dark_runs.h"
+#include "catalog/ledger_row.h"
 #include "processing/piece.h"
 #include "sim/below_the_floor.h"
+#include "sim/blocks.h"
 #include "sim/control_loss.h"
 #include "sim/control_outage.h"
 #include "sim/drains.h"
@@ -36,7 +38,7 @@ Weather draw_weather(Random& random, Focus focus) {
 }
 
 // Small halls are the likeliest: they are the quickest, and have the least to spare.
-Plan draw_plan(Random& random, Weather weather) {
+Plan draw_plan(Random& random, Weather weather, Travel travel) {
   Plan plan;
   Config& config = plan.config;
   config.detector.shape = {
@@ -62,6 +64,7 @@ Plan draw_plan(Random& random, Weather weather) {
     config.detector.shape = {.modules = 2, .frames = 8, .rows = 64, .cols = 128};
     config.network.port_queue_bytes = 256 << 10;
   }
+  if (travel == Travel::in_blocks) draw_blocks(random, config);
 
   plan.network.latency = random.pick<Duration>({100us, 500us, 2ms});
   plan.network.link_timeout = random.pick<Duration>({1s, 3s, 10s});
@@ -88,7 +91,7 @@ Plan draw_plan(Random& random, Weather weather) {
   if (weather == Weather::overload) {
     config.hall.builder_memory_bytes = 2 * config.detector.shape.modules *
                                        max_piece_bytes(config.detector.shape) *
-                                       random.between(1, 4);
+                                       config.hall.block_trains * random.between(1, 4);
     config.hall.storage_memory_bytes = random.pick({1U, 2000U, 1'000'000U});
   }
   return plan;
@@ -130,17 +133,19 @@ Plan with_machines(Plan plan, Random& random, bool are_shared) {
 // looks at what is left.
 class Scenario {
  public:
-  Scenario(World& world, bool has_archive, Focus focus)
+  Scenario(World& world, bool has_archive, Focus focus, Travel travel)
       : world_(world),
         random_(world.random),
+        travel_(travel),
         weather_(draw_weather(random_, focus)),
         noise_(random_.percent(15) ? std::make_unique<PureNoise>() : nullptr),
         hall_(world,
-              with_archive(with_machines(focus == Focus::sources
-                                             ? with_sources(draw_plan(random_, weather_), random_)
-                                             : draw_plan(random_, weather_),
-                                         random_, focus == Focus::machines),
-                           has_archive)) {}
+              with_archive(
+                  with_machines(focus == Focus::sources
+                                    ? with_sources(draw_plan(random_, weather_, travel), random_)
+                                    : draw_plan(random_, weather_, travel),
+                                random_, focus == Focus::machines),
+                  has_archive)) {}
 
   Result play(Focus focus) {
     is_amid_faults_ = focus == Focus::outages;
@@ -207,10 +212,17 @@ class Scenario {
                 to_seconds(config.detector.beat.period), to_seconds(config.detector.buffer),
                 config.hall.trains_per_file, to_seconds(config.recovery.patience),
                 to_seconds(config.recovery.repair_after));
+    if (travel_ == Travel::in_blocks) world_.note("cells of {} trains", config.hall.block_trains);
     world_.note("latency {} s, link timeout {} s, jobs {} s, port queue {} B, flaky appends {}%",
                 to_seconds(hall_.plan.network.latency), to_seconds(hall_.plan.network.link_timeout),
                 to_seconds(hall_.plan.job_time), config.network.port_queue_bytes,
                 hall_.plan.log.flaky_percent);
+  }
+
+  // With blocks, a run has about as many of those as it would otherwise have trains.
+  unsigned draw_trains(unsigned fewest, unsigned most) {
+    const unsigned scale = (hall_.config.hall.block_trains + 1) / 2;
+    return random_.between(fewest * scale, most * scale);
   }
 
   void play_round(Focus focus) {
@@ -218,7 +230,7 @@ class Scenario {
     world_.note("ROUND");
     const RunId before = hall_.catalog().newest_run();
     const bool long_run = random_.percent(weather_ == Weather::overload ? 80 : 20);
-    const unsigned trains = long_run ? random_.between(15, 60) : random_.between(1, 8);
+    const unsigned trains = long_run ? draw_trains(15, 60) : draw_trains(1, 8);
     const Duration span = hall_.config.detector.beat.period * trains + 600ms;
 
     schedule_.begin_round(span);
@@ -268,7 +280,7 @@ class Scenario {
     world_.note("STALE CATALOG'S ROUND");
     const auto story = std::make_shared<StaleCatalog>(hall_);
     const Duration period = hall_.config.detector.beat.period;
-    const unsigned trains = random_.between(2, 30);
+    const unsigned trains = draw_trains(2, 30);
     const Duration span = period * trains + 600ms;
     unsettle(span);
     const Duration until_death = random_.between(0s, span);
@@ -313,7 +325,7 @@ class Scenario {
   // Any number of them, during a run or at rest. The next run shows that no number is used again.
   void lose_control_disks() {
     world_.note("ROUND WITHOUT CONTROL DISKS");
-    const unsigned trains = random_.between(1, 20);
+    const unsigned trains = draw_trains(1, 20);
     const Duration span = hall_.config.detector.beat.period * trains + 600ms;
     for (unsigned times = random_.pick({1, 1, 2}); times > 0 && !world_.failed(); --times) {
       control_backups_.push_back(back_up_control(hall_));
@@ -348,7 +360,7 @@ class Scenario {
   void blunder(const std::vector<Disk::Image>& backup) {
     if (hall_.storage_up().size() != hall_.disks.size()) return;
     world_.note("OPERATOR'S ROUND");
-    const unsigned trains = random_.between(1, 12);
+    const unsigned trains = draw_trains(1, 12);
     const Duration span = hall_.config.detector.beat.period * trains + 600ms;
     schedule_.begin_round(span);
     schedule_.spare_disks();
@@ -404,7 +416,7 @@ class Scenario {
     const unsigned node = random_.below(hall_.disks.size());
     if (hall_.storage_up().size() != hall_.disks.size() || !can_be_spared(hall_, node)) return;
     world_.note("DRAIN'S ROUND");
-    const unsigned trains = random_.between(1, 30);
+    const unsigned trains = draw_trains(1, 30);
     const Duration span = hall_.config.detector.beat.period * trains + 600ms;
     schedule_.begin_round(span);
     schedule_.spare_disks();
@@ -601,19 +613,26 @@ class Scenario {
     programs_.check_nothing_was_passed_over(after);
     const DetectorConfig& detector = hall_.config.detector;
     const ModuleSet due = ModuleSet::first(detector.shape.modules) - allowed.may_miss;
+    // Many builders have slow ports.
+    const bool is_prompt =
+        travel_ == Travel::in_blocks && weather_ == Weather::calm && hall_.config.hall.builders < 5;
     for (const auto& [key, train] : hall_.checker.trains()) {
       if (key.run <= after || main_of(key.run) == allowed.may_lose_run) continue;
       if (is_track(key.run)) {
         check_cost_to_source(key, train);
         continue;
       }
-      if (!(due - train.verdict.present()).empty()) {
-        world_.fail("one fault cost too much: {} is {}: {}", show(key),
-                    outcome_name(train.verdict.outcome), explain(train.verdict.reason));
-      }
-      const Duration took = train.committed - detector.beat.trigger_of(key.train);
-      if (!allowed.may_delay && took > 2500ms) {
-        world_.fail("one fault held {} up for {:.1f} s", show(key), to_seconds(took));
+      for (const LedgerRow& row : rows_of(train.verdict, detector.beat.step)) {
+        const TrainKey own{key.run, row.train};
+        if (!(due - row.present()).empty()) {
+          world_.fail("one fault cost too much: {} is {}: {}", show(own), outcome_name(row.outcome),
+                      explain(row.reason));
+        }
+        const Duration took = train.committed - detector.beat.trigger_of(row.train);
+        if (!allowed.may_delay && took > 2500ms) {
+          world_.fail("one fault held {} up for {:.1f} s", show(own), to_seconds(took));
+        }
+        if (is_prompt) check_saved_in_time(world_, own, took);
       }
     }
     for (const auto& [id, run] : hall_.catalog().runs()) {
@@ -665,6 +684,7 @@ class Scenario {
 
   World& world_;
   Random& random_;
+  Travel travel_;
   Weather weather_;
   std::unique_ptr<PureNoise> noise_;
   Hall hall_;
@@ -678,10 +698,10 @@ class Scenario {
 
 }  // namespace
 
-Result simulate(std::uint64_t seed, Trace trace, Focus focus) {
+Result simulate(std::uint64_t seed, Trace trace, Focus focus, Travel travel) {
   World world(seed, trace);
-  if (focus == Focus::triggers) return play_triggers(world);
-  return Scenario(world, /*has_archive=*/seed % 8 == 7, focus).play(focus);
+  if (focus == Focus::triggers) return play_triggers(world, travel);
+  return Scenario(world, /*has_archive=*/seed % 8 == 7, focus, travel).play(focus);
 }
 
 }  // namespace trainline::sim

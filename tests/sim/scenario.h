@@ -25,7 +25,10 @@ enum class Focus : std::uint8_t {
   sources,   // Only halls with further sources, whose programs have faults of their own.
 };
 
+enum class Travel : std::uint8_t { singly, in_blocks };
+
 // Draws a hall, its runs and its faults from the seed, and plays them out.
-Result simulate(std::uint64_t seed, Trace trace = Trace::off, Focus focus = Focus::all);
+Result simulate(std::uint64_t seed, Trace trace = Trace::off, Focus focus = Focus::all,
+                Travel travel = Travel::singly);
 
 }  // namespace trainline::sim

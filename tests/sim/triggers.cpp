@@ -6,7 +6,9 @@
 #include <utility>
 #include <vector>
 
+#include "catalog/ledger_row.h"
 #include "processing/piece.h"
+#include "sim/blocks.h"
 #include "sim/jungfrau.h"
 #include "sim/schedule.h"
 #include "sim/show.h"
@@ -27,7 +29,7 @@ enum class Story : std::uint8_t {
   blind,
 };
 
-Plan draw_plan(Random& random, Story story) {
+Plan draw_plan(Random& random, Story story, Travel travel) {
   Plan plan = small_hall();
   DetectorConfig& detector = plan.config.detector;
   detector.source = DetectorConfig::Source::udp;
@@ -40,6 +42,7 @@ Plan draw_plan(Random& random, Story story) {
   plan.config.hall.builders = random.between(2, 4);
   plan.config.hall.trains_per_file = random.pick({8U, 256U});
   plan.network.encode = random.percent(10);
+  if (travel == Travel::in_blocks) draw_blocks(random, plan.config);
   return plan;
 }
 
@@ -54,11 +57,12 @@ Jungfrau::Options draw_options(Random& random, DetectorConfig& detector, Story s
 
 class Triggers {
  public:
-  explicit Triggers(World& world)
+  Triggers(World& world, Travel travel)
       : world_(world),
         random_(world.random),
+        travel_(travel),
         story_(static_cast<Story>(random_.below(5))),
-        plan_(draw_plan(random_, story_)),
+        plan_(draw_plan(random_, story_, travel)),
         options_(draw_options(random_, plan_.config.detector, story_)),
         jungfrau_(world, detector_, options_),
         hall_(world, with_sources(plan_)) {}
@@ -68,6 +72,7 @@ class Triggers {
                 raw(story_), detector_.shape.modules, detector_.shape.frames,
                 to_seconds(detector_.beat.period), name_of(detector_.identified_by()),
                 options_.has_clocks, options_.has_even_frames);
+    if (has_blocks()) world_.note("cells of {} trains", plan_.config.hall.block_trains);
     hall_.await_rest(kRestWithin);
     hall_.wait(1s + period() * random_.between(3, 40));
     before_the_run();
@@ -81,7 +86,10 @@ class Triggers {
     Result result{.simulated = world_.now(), .faults = schedule_.count() + faults_};
     for (const auto& [key, train] : hall_.checker.trains()) {
       count_in(result.trains, train.verdict);
-      if (!world_.failed() && train.verdict.saved()) check_trigger(key, train);
+      for (const LedgerRow& row : rows_of(train.verdict, detector_.beat.step)) {
+        rows_.emplace(TrainKey{key.run, row.train}, row);
+        if (!world_.failed() && row.saved()) check_trigger({key.run, row.train}, row, train);
+      }
     }
     if (!world_.failed() && story_ <= Story::one_slip) check_cost();
     result.failure = world_.failure();
@@ -93,6 +101,7 @@ class Triggers {
   using Tags = std::vector<std::pair<unsigned, unsigned>>;  // Each frame's trigger and position.
 
   [[nodiscard]] Duration period() const { return detector_.beat.period; }
+  [[nodiscard]] bool has_blocks() const { return travel_ == Travel::in_blocks; }
   [[nodiscard]] bool has_feed() const {
     return detector_.identified_by() == IdentifiedBy::facility_id;
   }
@@ -214,8 +223,12 @@ class Triggers {
   // These cost nothing.
   void disturb() {
     ++faults_;
-    const unsigned roll = random_.below(4);
-    if (roll == 0) {
+    const unsigned roll = random_.below(has_blocks() ? 6 : 4);
+    if (roll == 4) {
+      trigger_singly();
+    } else if (roll == 5) {
+      slow_down();
+    } else if (roll == 0) {
       const Duration time = random_.between(0s, random_.pick<Duration>({40ms, 1s, 8s, 25s}));
       world_.note("FAULT the triggers pause for {} s", to_seconds(time));
       jungfrau_.pause(time, story_ != Story::harmless && random_.percent(50));
@@ -238,6 +251,24 @@ class Triggers {
       }
       longest_delay_ = std::max(longest_delay_, time);
     }
+  }
+
+  // The IDs stand still in between, so nothing but time can end a block.
+  void trigger_singly() {
+    world_.note("FAULT the triggers come singly");
+    for (unsigned left = random_.between(2, 12); left > 0; --left) {
+      const Duration time = random_.between(30ms, random_.pick<Duration>({100ms, 1500ms}));
+      jungfrau_.pause(time, false);
+      hall_.wait(time + jungfrau_.interval());
+    }
+  }
+
+  // Front-ends then end their blocks at different trains, which pauses alone do not bring about.
+  void slow_down() {
+    hall_.wait(longest_hold_up());
+    jungfrau_.slowness = random_.between(150, 600) / 100.0;
+    world_.note("FAULT the triggers are {} periods apart", jungfrau_.slowness);
+    hall_.wait(jungfrau_.interval() * random_.between(5, 40));
   }
 
   void harm() {
@@ -273,24 +304,26 @@ class Triggers {
     if (jungfrau_.is_on) world_.after(1ms, [this] { watch_clocks(); });
   }
 
-  [[nodiscard]] Tags tags_in(const Bytes& piece) const {
+  [[nodiscard]] Tags tags_in(const Bytes& piece, const LedgerRow& row) const {
     Tags tags;
     std::vector<std::uint16_t> pixels(detector_.shape.frame_pixels());
     const PieceIndex index = read_piece_index(piece.span(), piece.size()).value();
     for (const Chunk& chunk : index.chunks) {
+      if (chunk.train != row.offset) continue;
       check(decode_chunk(piece.span().subspan(chunk.offset, chunk.size), pixels), "it decodes");
       tags.emplace_back(pixels[0] + (unsigned{pixels[2]} << 16U), pixels[1]);
     }
     return tags;
   }
 
-  void check_trigger(TrainKey key, const Checker::Train& train) {
-    const Verdict& verdict = train.verdict;
-    const std::vector<unsigned> good = verdict.good().members();
+  void check_trigger(TrainKey key, const LedgerRow& row, const Checker::Train& train) {
+    const std::vector<unsigned> good = row.good().members();
     if (good.empty()) return;
-    const Tags first = tags_in(train.pieces[good.front()]);
+    const Tags first = tags_in(train.pieces[good.front()], row);
+    if (first.empty()) return world_.fail("{} has no frames of module {}", show(key), good.front());
     for (const unsigned module : good) {
-      const Tags own = tags_in(train.pieces[module]);
+      const Tags own = tags_in(train.pieces[module], row);
+      if (own.empty()) return world_.fail("{} has no frames of module {}", show(key), module);
       if (own == first) continue;
       return world_.fail("{} mixes triggers: {} of module {}, and {} of module {}", show(key),
                          first.front().first, good.front(), own.front().first, module);
@@ -302,13 +335,16 @@ class Triggers {
     }
 
     // A module's clock makes up for a delay, once any of its trains has come promptly.
-    const Duration late = verdict.triggered_at - jungfrau_.time_of(first.front().first);
+    const Duration late = row.triggered_at - jungfrau_.time_of(first.front().first);
     const bool knows_delay = options_.has_clocks && story_ <= Story::one_slip;
-    const bool is_excused = had_wrong_clock_ && (verdict.time_quality == TimeQuality::doubtful ||
+    const bool is_excused = had_wrong_clock_ && (row.time_quality == TimeQuality::doubtful ||
                                                  good.size() < 3 || abs(late) < 1s);
     if (!is_excused && (late < 0s || late > 2ms + (knows_delay ? 0s : longest_delay_))) {
-      world_.fail("{} has a wrong time: {}, and late by {} s", show(key),
-                  name_of(verdict.time_quality), to_seconds(late));
+      world_.fail("{} has a wrong time: {}, and late by {} s", show(key), name_of(row.time_quality),
+                  to_seconds(late));
+    }
+    if (has_blocks() && story_ == Story::harmless && longest_delay_ == 0s) {
+      check_saved_in_time(world_, key, train.committed - jungfrau_.time_of(first.back().first));
     }
   }
 
@@ -316,26 +352,26 @@ class Triggers {
     const unsigned modules = detector_.shape.modules;
     unsigned costs = 0;
     unsigned at_the_stop = 0;
-    for (const auto& [key, train] : hall_.checker.trains()) {
-      const Verdict& verdict = train.verdict;
-      ModuleSet missing = ModuleSet::first(modules) - verdict.good();
-      if (missing.empty() || verdict.reason == Reason::no_trigger) continue;
+    for (const auto& [key, row] : rows_) {
+      ModuleSet missing = ModuleSet::first(modules) - row.good();
+      if (missing.empty() || row.reason == Reason::no_trigger) continue;
       if (story_ == Story::one_slip) {
         // A stop in the middle of a train's even frames spoils it, and perhaps the next.
-        if (options_.has_even_frames && !verdict.saved() && ++at_the_stop <= 2) continue;
-        const bool is_before_stop = verdict.triggered_at < back_from_;
+        if (options_.has_even_frames && !row.saved() && ++at_the_stop <= 2) continue;
+        const bool is_before_stop = row.triggered_at < back_from_;
         if (has_feed() ? ++costs <= 2 : is_before_stop) missing.erase(slipped_);
         // The number that a spurious trigger has added is one that the others never had.
-        if (missing.empty() || (!has_feed() && verdict.good().empty() && ++costs <= 1)) continue;
+        if (missing.empty() || (!has_feed() && row.good().empty() && ++costs <= 1)) continue;
       }
       return world_.fail("the detector's faults cost too much: {} is {}: {}", show(key),
-                         outcome_name(verdict), explain(verdict));
+                         outcome_name(row), explain(row));
     }
-    if (hall_.checker.trains().size() < 3) world_.fail("the run has ended early");
+    if (rows_.size() < 3) world_.fail("the run has ended early");
   }
 
   World& world_;
   Random& random_;
+  Travel travel_;
   Story story_;
   Plan plan_;
   const DetectorConfig& detector_ = plan_.config.detector;
@@ -344,6 +380,7 @@ class Triggers {
   Hall hall_;
   Schedule schedule_{hall_};
 
+  std::map<TrainKey, LedgerRow> rows_;  // Once the run is over.
   unsigned faults_ = 0;
   unsigned slipped_ = 0;
   WallTime back_from_ = WallTime::max();
@@ -354,6 +391,6 @@ class Triggers {
 
 }  // namespace
 
-Result play_triggers(World& world) { return Triggers(world).play(); }
+Result play_triggers(World& world, Travel travel) { return Triggers(world, travel).play(); }
 
 }  // namespace trainline::sim

@@ -88,7 +88,7 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
       recent_(host, config.hall.builder_memory_bytes / 4),
       analyst_(host, config, mirror_.catalog(), constants_, desk_, stages),
       sampler_(host, config, analyst_),
-      log_(host),
+      log_(host, config.detector.beat.step),
       sender_(
           host,
           [this](NodeId node, const PieceKey& key, bool accepted) {

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kTick = 20ms;
 
+using LetGo = BlockCutter::LetGo;
+
 }  // namespace
 
 Frontend::Frontend(Host& host, const Config& config, Feed feed)
@@ -25,11 +27,13 @@ Frontend::Frontend(Host& host, const Config& config, Feed feed)
                    },
                .report = [this](Report& report) { fill(report); }}),
       recipes_(host, config, mirror_.catalog()),
-      log_(host),
+      log_(host, config.detector.beat.step),
       buffer_(host, config, log_),
+      cutter_(host, mirror_.catalog(), buffer_,
+              {.why_absent = [this](TrainKey train) { return digitizer_.why_passed(train); },
+               .made = [this](TrainKey block) { on_readout(block); }}),
       digitizer_(host, config.detector, config.recovery.patience, std::move(feed),
-                 mirror_.catalog(), recipes_, buffer_,
-                 [this](TrainKey train) { on_readout(train); }),
+                 mirror_.catalog(), recipes_, buffer_, cutter_),
       dispatcher_(host, config, buffer_, log_) {}
 
 void Frontend::on_message(NodeId from, const Message& message, const Bytes& payload) {
@@ -73,6 +77,7 @@ void Frontend::on_link(NodeId peer, bool up) {
 
 Duration Frontend::on_tick() {
   const Duration until_trigger = digitizer_.advance();
+  const Duration until_cut = cutter_.advance();
   mirror_.on_tick();
   if (std::exchange(owes_report_, false)) mirror_.send_report();
   verdicts_.on_tick();
@@ -81,7 +86,7 @@ Duration Frontend::on_tick() {
     let_go_of_stored();
     dispatcher_.on_tick(digitizer_.behind() || digitizer_.shedding(), mirror_.in_contact());
   }
-  return std::min({mirror_.rest(), until_tending(), until_trigger, recipes_.on_tick()});
+  return std::min({mirror_.rest(), until_tending(), until_trigger, until_cut, recipes_.on_tick()});
 }
 
 Duration Frontend::until_tending() const { return std::max(dispatcher_.rest(), kTick); }
@@ -90,9 +95,10 @@ void Frontend::describe(nlohmann::json& status) {
   std::vector<std::string> warnings = digitizer_.warnings();
   if (overloaded())
     warnings.emplace_back("it cannot keep up with the beam, so trains are being shed");
-  const auto is_unclaimed = [this](TrainKey train) { return !buffer_.knows(train); };
-  const std::size_t open_trains = buffer_.all().size() + buffer_.anteroom().size() +
-                                  std::ranges::count_if(digitizer_.on_their_way(), is_unclaimed);
+  const auto is_unclaimed = [this](TrainKey train) { return buffer_.overlapping(train).empty(); };
+  std::size_t open_trains = buffer_.all().size() + buffer_.anteroom().size() + cutter_.uncut() +
+                            std::ranges::count_if(digitizer_.on_their_way(), is_unclaimed);
+  for (const TrainKey block : buffer_.blocks()) open_trains += block.count - 1;
   status.update({{"ready", mirror_.is_ready()},
                  {"stalled", digitizer_.stalled()},
                  {"warnings", warnings},
@@ -118,19 +124,22 @@ void Frontend::describe(nlohmann::json& status) {
   }
 }
 
+// While the verdict of a stored train waits for the control nodes, a late front-end may begin
+// another attempt. If this module has been let go, that would lack it, and could get its verdict in
+// first.
 void Frontend::receive(unsigned builder, const Claim& claim) {
-  if (mirror_.catalog().is_closed(claim.train) ||
-      (claim.need <= Claim::Need::unheard && was_let_go_as_stored(claim.train))) {
+  if (claim.train.count > kMostBlockTrains) return;
+  const LetGo let_go =
+      claim.need <= Claim::Need::unheard ? cutter_.let_go_of(claim.train) : LetGo::none;
+  if (let_go == LetGo::all || mirror_.catalog().is_closed(claim.train)) {
     if (claim.stage != Claim::Stage::stored) host_.send(builder_node(builder), Closed{claim.train});
     return;
   }
+  // Its other trains must stay free for other blocks.
+  if (let_go == LetGo::some) return host_.send(builder_node(builder), Later{claim.train});
   if (claim.overloaded) digitizer_.note_overload();
   digitizer_.on_claim(claim.train);
-  Fragment& fragment = buffer_.expect(claim.train);
-  if (fragment.state == Fragment::State::expected && digitizer_.has_passed(claim.train)) {
-    digitizer_.drop(claim.train, digitizer_.why_absent(claim.train));
-  }
-  dispatcher_.on_claim(builder, claim, fragment);
+  dispatcher_.on_claim(builder, claim, cutter_.follow(claim.train));
 }
 
 // The builder may only be passing on that the train is stored. Until the verdict is seen, others
@@ -160,28 +169,23 @@ void Frontend::let_go_of_stored() {
   }
 }
 
-// Its verdict is waiting for the control nodes. A late front-end may begin another attempt, which
-// would lack this module and could still get its verdict in first.
-bool Frontend::was_let_go_as_stored(TrainKey train) {
-  const Fragment* fragment = buffer_.find(train);
-  return fragment != nullptr && fragment->stored && fragment->state == Fragment::State::gone;
-}
-
 void Frontend::receive(unsigned builder, const Pull& pull) {
+  if (pull.key.count > kMostBlockTrains) return;
   Fragment* fragment = buffer_.find(pull.key);
   if (fragment == nullptr || fragment->state != Fragment::State::present) {
-    if (mirror_.catalog().is_closed(pull.key) || was_let_go_as_stored(pull.key)) {
+    if (mirror_.catalog().is_closed(pull.key) || cutter_.let_go_of(pull.key) == LetGo::all) {
       host_.send(builder_node(builder), Closed{pull.key});
     } else if (fragment != nullptr) {
       dispatcher_.answer(builder, pull.key, *fragment);
     } else {
-      host_.send(builder_node(builder), Lack{pull.key, digitizer_.why_absent(pull.key).reason});
+      host_.send(builder_node(builder),
+                 Lack{pull.key, digitizer_.why_absent({pull.key.run, pull.key.train}).reason});
     }
     return;
   }
-  const std::size_t sent = pull.answer(fragment->size(), [&](std::uint32_t offset,
-                                                             std::size_t most) {
-    const Bytes bytes = fragment->stream.slice(offset, most);
+  const EncodedFragment& stream = fragment->contents.stream();
+  const std::size_t sent = pull.answer(stream.size(), [&](std::uint32_t offset, std::size_t most) {
+    const Bytes bytes = stream.slice(offset, most);
     host_.send(builder_node(builder),
                FragmentData{pull.key, offset, dispatcher_.pressed(), dispatcher_.crowded()}, bytes);
     return bytes.size();
@@ -196,7 +200,7 @@ void Frontend::relay(unsigned builder, const Propose& propose) {
   for (const Command& command : propose.commands) {
     const auto* decide = std::get_if<Decide>(&command);
     if (decide == nullptr) continue;
-    const TrainKey train{decide->run, decide->verdict.train};
+    const TrainKey train = decide->verdict.train_key(decide->run);
     if (mirror_.catalog().is_closed(train)) {
       host_.send(builder_node(builder), Closed{train});
     } else {
@@ -222,10 +226,10 @@ void Frontend::on_command(const Command& command) {
   recipes_.constants().on_command(command);
   if (const auto* decide = std::get_if<Decide>(&command)) {
     if (is_track(decide->run)) return;
-    const TrainKey train{decide->run, decide->verdict.train};
+    const TrainKey train = decide->verdict.train_key(decide->run);
     if (decide->verdict.saved()) dispatcher_.on_saved(train, decide->verdict);
-    buffer_.forget(train);
-    verdicts_.remove(train);
+    cutter_.forget_closed(train);
+    verdicts_.remove_closed(*decide);
     digitizer_.on_verdict(decide->verdict);
   } else if (const auto* barrier = std::get_if<Barrier>(&command);
              barrier != nullptr && barrier->asks_frontends) {
@@ -239,6 +243,7 @@ void Frontend::on_command(const Command& command) {
 
 void Frontend::forget_closed(CatalogChange change) {
   verdicts_.remove_closed(change);
+  cutter_.forget_closed();
   for (const TrainKey train : closed_among(buffer_.all().ordered(), mirror_.catalog(), change)) {
     buffer_.forget(train);
   }
@@ -252,21 +257,24 @@ void Frontend::fill(Report& report) {
   for (const auto& [train, fault] : digitizer_.absent_trains()) {
     add_train(report.trains, train, fault.reason);
     if (fault.lost_packets != 0) report.frontend.lost_packets[train] = fault.lost_packets;
-    report.frontend.details[train] = digitizer_.detail_of(fault);
+    report.frontend.details[train] = digitizer_.account_of(fault).detail;
   }
   for (const TrainSpan& span : buffer_.anteroom().spans()) {
     report.trains.push_back(span);
     if (span.dropped != Reason::none) report.frontend.details[span.first] = {};
   }
-  for (const auto& [first, stretch] : buffer_.index().accounts()) {
-    const auto& [reason, lost_packets, detail] = stretch.value;
-    report.trains.push_back({first.train, stretch.last, reason});
-    if (reason != Reason::none) report.frontend.details[first.train] = detail;
-    for (TrainId train = first.train; lost_packets != 0 && train <= stretch.last;
+  const auto account_for = [&](TrainId first, TrainId last, const WhyGone& why) {
+    report.trains.push_back({first, last, why.reason});
+    if (why.reason != Reason::none) report.frontend.details[first] = why.detail;
+    for (TrainId train = first; why.lost_packets != 0 && train <= last;
          train = train + config_.detector.beat.step) {
-      report.frontend.lost_packets[train] = lost_packets;
+      report.frontend.lost_packets[train] = why.lost_packets;
     }
+  };
+  for (const auto& [first, stretch] : buffer_.index().accounts()) {
+    account_for(first.train, stretch.last, stretch.value);
   }
+  for (const auto& [first, last, why] : cutter_.accounts()) account_for(first, last, why);
   for (const TrainKey train : digitizer_.on_their_way()) {
     add_train(report.trains, train.train, Reason::none);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "frontend/dispatch/block_cutter.h"
 #include "frontend/dispatch/dispatcher.h"
 #include "frontend/dispatch/fragment_buffer.h"
 #include "frontend/readout/digitizer.h"
@@ -11,7 +12,7 @@ namespace trainline {
 // The node that reads out one module. It keeps each fragment until its train has a verdict, and
 // sends it to any builder that asks. So if one builder fails, another can build the same train.
 //
-//   source -> Digitizer -> EncodingQueue -> FragmentBuffer -> builders
+//   source -> Digitizer -> EncodingQueue -> BlockCutter -> FragmentBuffer -> builders
 //
 // The Dispatcher decides which builder is offered each train. See docs/architecture/front-ends.md.
 class Frontend : public Node {
@@ -29,7 +30,6 @@ class Frontend : public Node {
   void receive(unsigned builder, const Pull& pull);
   void receive(unsigned builder, const Closed& closed);
   void let_go_of_stored();
-  [[nodiscard]] bool was_let_go_as_stored(TrainKey train);
   void relay(unsigned builder, const Propose& propose);
   void on_readout(TrainKey train);
   void on_command(const Command& command);
@@ -44,6 +44,7 @@ class Frontend : public Node {
   ModuleRecipes recipes_;
   TrainLog log_;
   FragmentBuffer buffer_;
+  BlockCutter cutter_;
   Digitizer digitizer_;
   Dispatcher dispatcher_;
   VerdictQueue verdicts_{host_, mirror_, 0};  // That builders have passed on.

@@ -19,7 +19,12 @@ void TrainLog::note_incident(TrainKey train, std::string text) {
   }
   // A client's output is its user's.
   if (++lines_ <= kMostLinesPerSecond && host_.self().role != Role::client) {
-    spdlog::info("run {} train {}: {}", raw(train.run), raw(train.train), text);
+    if (train.count > 1) {
+      spdlog::info("run {} trains {} to {}: {}", raw(train.run), raw(train.train),
+                   raw(last_of(train)), text);
+    } else {
+      spdlog::info("run {} train {}: {}", raw(train.run), raw(train.train), text);
+    }
   }
   add(incidents_, train, std::move(text));
 }
@@ -27,14 +32,21 @@ void TrainLog::note_incident(TrainKey train, std::string text) {
 bool TrainLog::on_message(NodeId from, const Message& message) {
   const auto* request = std::get_if<TraceRequest>(&message);
   if (request == nullptr) return false;
+  const TrainKey asked = request->train;
   TraceReply reply;
   for (const Events* events : {&steps_, &incidents_}) {
     for (const auto& [train, event] : *events) {
-      if (train == request->train) reply.events.push_back(event);
+      if (train.run == asked.run && train.train <= asked.train && asked.train <= last_of(train)) {
+        reply.events.push_back(event);
+      }
     }
   }
   host_.send(from, std::move(reply));
   return true;
+}
+
+TrainId TrainLog::last_of(TrainKey block) const {
+  return block.count == 0 ? block.train : block.train + (block.count - 1) * step_;
 }
 
 void TrainLog::add(Events& events, TrainKey train, std::string text) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <deque>
 #include <string>
 
@@ -11,7 +12,8 @@ namespace trainline {
 // memory, and the oldest events make way for new ones.
 class TrainLog {
  public:
-  explicit TrainLog(Host& host) : host_(host) {}
+  // `step` is from one train's ID to the next. A block's events are those of each of its trains.
+  explicit TrainLog(Host& host, std::uint64_t step = 1) : host_(host), step_(step) {}
 
   // A step that every train takes.
   void note_step(TrainKey train, std::string text);
@@ -23,9 +25,11 @@ class TrainLog {
 
  private:
   using Events = std::deque<std::pair<TrainKey, TraceEvent>>;
+  [[nodiscard]] TrainId last_of(TrainKey block) const;
   void add(Events& events, TrainKey train, std::string text);
 
   Host& host_;
+  std::uint64_t step_;
   Events steps_;
   Events incidents_;
   Instant second_began_{};

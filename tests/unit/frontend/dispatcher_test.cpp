@@ -37,9 +37,16 @@ class DispatcherScript : public testing::Test, private Host {
   void read_out(unsigned train) {
     print(fmt::format("reads out train {}", train));
     const std::uint32_t size = config_.detector.shape.fragment_bytes();
-    const EncodedTrain frame{
-        {Bytes::copy_of(std::string(size, 'x'))}, {{.size = size}}, {.frames = {{.bytes = size}}}};
-    buffer.admit(key(train), EncodedFragment(frame), false);
+    EncodedTrain encoded{{Bytes::copy_of(std::string(size, 'x'))},
+                         {{.size = size}},
+                         {.train = TrainId{train}, .frames = {{.bytes = size}}}};
+    Contents contents(buffer.extent_of(key(train)));
+    if (const auto refusal = buffer.make_room(key(train), encoded.size(), false)) {
+      contents.add_gap({*refusal});
+    } else {
+      contents.add(buffer.keep(std::move(encoded), {}));
+    }
+    buffer.place(key(train), std::move(contents));
     dispatcher.on_readout(key(train), buffer.expect(key(train)));
   }
 
@@ -325,9 +332,9 @@ TEST_F(DispatcherScript, AFullBufferFirstLetsGoOfWhatTwoBuildersHold) {
   EXPECT_TRUE(is_gone(2) && !is_gone(1));
   read_out(buffer.slots() + 1);
   EXPECT_TRUE(is_gone(1) && !is_gone(0));
-  EXPECT_EQ(buffer.find(key(1))->why_gone, Reason::no_builder);
+  EXPECT_EQ(buffer.find(key(1))->why_gone.reason, Reason::no_builder);
   dispatcher.on_link(1, false);
-  EXPECT_EQ(buffer.find(key(1))->why_gone, Reason::builder_died);
+  EXPECT_EQ(buffer.find(key(1))->why_gone.reason, Reason::builder_died);
 }
 
 }  // namespace

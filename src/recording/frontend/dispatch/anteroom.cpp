@@ -12,16 +12,16 @@ constexpr std::size_t kMostShedStretches = 4096;
 }  // namespace
 
 void Anteroom::add(TrainKey train, Entry entry) {
-  bytes_ += entry.stream.size();
+  bytes_ += entry->bytes;
   entries_.emplace(train, std::move(entry));
   order_.set(train, Reason::none);
   greatest_ = std::max(greatest_, train.train);
 }
 
 std::optional<Anteroom::Entry> Anteroom::take(TrainKey train) {
-  if (!order_.erase(train)) return std::nullopt;
+  if (train.count != 0 || !order_.erase(train)) return std::nullopt;
   const auto entry = entries_.extract(train);
-  bytes_ -= entry.mapped().stream.size();
+  bytes_ -= entry.mapped()->bytes;
   return std::move(entry.mapped());
 }
 
@@ -31,7 +31,7 @@ void Anteroom::note_shed(TrainKey train, Reason reason) {
 }
 
 std::optional<Reason> Anteroom::take_shed(TrainKey train) {
-  const Reason* found = shed_.find(train);
+  const Reason* found = train.count == 0 ? shed_.find(train) : nullptr;
   if (found == nullptr) return std::nullopt;
   const Reason reason = *found;
   shed_.erase(train);
@@ -39,7 +39,7 @@ std::optional<Reason> Anteroom::take_shed(TrainKey train) {
 }
 
 bool Anteroom::knows(TrainKey train) const {
-  return train.train <= greatest_ &&
+  return train.count == 0 && train.train <= greatest_ &&
          (order_.find(train) != nullptr || shed_.find(train) != nullptr);
 }
 

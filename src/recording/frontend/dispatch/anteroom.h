@@ -17,11 +17,7 @@ namespace trainline {
 // shed, and that must cost far less than saving them.
 class Anteroom {
  public:
-  struct Entry {
-    Instant since;
-    EncodedFragment stream;
-    Evidence evidence;
-  };
+  using Entry = SharedTrain;
 
   explicit Anteroom(std::uint64_t step) : step_(step), order_(step), shed_(step) {}
 
@@ -34,7 +30,7 @@ class Anteroom {
   [[nodiscard]] bool knows(TrainKey train) const;
   [[nodiscard]] std::optional<TrainKey> oldest() const;
   [[nodiscard]] std::optional<TrainKey> newest() const;
-  [[nodiscard]] Instant since(TrainKey train) const { return entries_.at(train).since; }
+  [[nodiscard]] Instant since(TrainKey train) const { return entries_.at(train)->since; }
   [[nodiscard]] std::size_t size() const { return entries_.size(); }
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
 

@@ -41,10 +41,11 @@ void BufferSize::note_trigger(Instant time, std::size_t used) {
   resize(used);
 }
 
-// No more trains can be entering than there are builders. So an overload, which makes every builder
+// No more blocks can be entering than there are builders. So an overload, which makes every builder
 // seem slow, does not make the buffer grow without end.
 void BufferSize::note_train_time(Duration time, std::size_t used) {
-  const auto entering = std::min<std::size_t>(time / period_, config_.hall.builders);
+  const auto entering = std::min<std::size_t>(
+      time / period_, std::size_t{config_.hall.builders} * config_.hall.block_trains);
   wanted_ = DetectorConfig::kAttemptsOfRoom * entering;
   resize(used);
 }

@@ -41,10 +41,6 @@ using Group = FragmentIndex::Group;
 
 std::string name_of(unsigned builder) { return node_name(builder_node(builder)); }
 
-bool is_untouched(const Fragment& fragment) {
-  return fragment.claimants.empty() && fragment.search.offered_at == Instant{};
-}
-
 // It has fewer modules than a stored one. Were the next begun before it ends, the fragment might
 // always have a claimant, and never be left for the coordinator to adopt its train.
 bool has_lesser_attempt(const Fragment& fragment) {
@@ -163,8 +159,8 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
     return buffer_.note_change(claim.train, fragment);
   }
 
-  if (is_untouched(fragment)) {
-    pace_.note_offer();
+  if (fragment.is_untouched()) {
+    pace_.note_offer(Extent::size_of(claim.train));
     const Instant due = fragment.search.due_since.value_or(now);
     pace_.note_answer(now - std::max(due, std::exchange(others_offered_at_, now)));
     others_offered_ = claim.train;
@@ -226,7 +222,8 @@ void Dispatcher::on_pull(unsigned builder, Fragment& fragment, TrainKey train, s
   if (entry == fragment.claimants.end()) return;
   if (!std::exchange(entry->second.pulled, true)) buffer_.note_change(train, fragment);
   if (entry->second.claim.copy) return;
-  pace_.note_sent(static_cast<double>(bytes) / fragment.size());
+  pace_.note_sent(static_cast<double>(bytes * fragment.contents.kept()) /
+                  static_cast<double>(fragment.contents.stream().size()));
 }
 
 void Dispatcher::on_decline(unsigned builder, const Decline& decline) {
@@ -267,7 +264,7 @@ void Dispatcher::on_abandon(unsigned builder, const Abandon& abandon) {
   buffer_.note_change(abandon.train, *fragment);
   if (!fragment->claimants.empty()) return;
   const bool is_gone = fragment->state == Fragment::State::gone;
-  const Reason own = is_gone ? fragment->why_gone : buffer_.why_shed(*fragment);
+  const Reason own = is_gone ? fragment->why_gone.reason : buffer_.why_shed(*fragment);
   if (abandon.reason == Reason::none) {
     // The other builder's claim may still be on its way.
     fragment->search.resume_at = std::max(fragment->search.resume_at, host_.now() + times_.renewal);
@@ -321,7 +318,7 @@ void Dispatcher::on_saved(TrainKey train, const Verdict& verdict) {
 // This front-end's link is taken to be as fast as the quickest builder's.
 void Dispatcher::earn_copies(const Fragment* saved) {
   const Duration lifetime = buffer_.lifetime();
-  const double period = to_seconds(buffer_.period());
+  const double period = to_seconds(buffer_.period() * times_.block);
   const bool in_good_time = saved != nullptr && saved->state == Fragment::State::present &&
                             host_.now() - saved->since < lifetime / kMargin;
   allowance_.note_saved(in_good_time, to_seconds(quickest_) / modules_ / period,
@@ -338,8 +335,9 @@ void Dispatcher::pay_for_copy() {
 void Dispatcher::answer(unsigned builder, TrainKey train, const Fragment& fragment) {
   const NodeId to = builder_node(builder);
   if (fragment.state == Fragment::State::gone) {
-    if (fragment.holders() > 0) host_.send(to, Outbid{train});
-    host_.send(to, Lack{train, fragment.why_gone, fragment.lost_packets, fragment.detail});
+    tell_of_let_go(builder, train);
+    const auto& [reason, lost_packets, detail] = fragment.why_gone;
+    host_.send(to, Lack{train, reason, lost_packets, detail, fragment.contents.gaps()});
     return;
   }
   // A copy does not compete with the leader for a link that may be the reason for the wait.
@@ -496,7 +494,9 @@ bool Dispatcher::waits_for_module_0(TrainKey train, Search& search) const {
   // It may not have got this far.
   const bool is_queued = search.tried.empty() && (others_offered_ < train || newest_go_first());
   const Instant since = std::max(*search.due_since, is_queued ? others_offered_at_ : Instant{});
-  const Duration usual = times_.renewal + kMargin * pace_.usual_answer();
+  // Its cut may come later than this front-end's own.
+  const Duration uncut = train.count == 0 ? 0ns : ScheduleTimes::kLongestUncut;
+  const Duration usual = uncut + times_.renewal + kMargin * pace_.usual_answer();
   // A fragment that waited for a lease might have left a short buffer, and none would be offered.
   const Duration longest = std::min(times_.lease, buffer_.lifetime() / kMargin);
   // Bunches go out in bursts, and a second choice for one would cost many attempts.
@@ -729,8 +729,8 @@ bool Dispatcher::is_worthwhile(const Fragment& fragment, const Rivals& all, Purp
 
 bool Dispatcher::offer(TrainKey train, Fragment& fragment, Purpose want) {
   const Instant now = host_.now();
-  const bool is_first = is_untouched(fragment);
-  if (is_first && !pace_.may_offer()) return false;
+  const bool is_first = fragment.is_untouched();
+  if (is_first && !pace_.may_offer(Extent::size_of(train))) return false;
   if (fragment.search.due_since && waits_for_module_0(train, fragment.search)) return true;
   const Offer::Kind kind = want == Purpose::copy ? Offer::Kind::copy : Offer::Kind::build;
   const std::optional<QuoteBoard::Choice> choice =
@@ -756,7 +756,7 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Purpose want) {
   fragment.search.offered_to = fragment.search.last_offered_to = choice->builder;
   fragment.search.offered_at = now;
   board_.note_offer(choice->builder, train.train);
-  if (is_first) pace_.note_offer();
+  if (is_first) pace_.note_offer(Extent::size_of(train));
   if (want == Purpose::copy) pay_for_copy();
   send_offer(choice->builder, train, fragment, kind);
   return true;
@@ -766,15 +766,22 @@ void Dispatcher::send_offer(unsigned builder, TrainKey train, const Fragment& fr
                             Offer::Kind kind) {
   check(fragment.state == Fragment::State::present, "only a fragment that is present is offered");
   reach_.note_offer(builder, kind);
-  host_.send(builder_node(builder),
-             Offer{train,
-                   kind,
-                   fragment.size(),
-                   longest_keep(),
-                   pressed_,
-                   fragment.evidence,
-                   {fragment.stream.summary_bytes(), fragment.stream.summary_crc()}});
+  Offer offer{.train = train, .kind = kind, .keep = longest_keep(), .pressed = pressed_};
+  fragment.contents.describe(offer);
+  host_.send(builder_node(builder), std::move(offer));
+  if (!fragment.contents.gaps().empty()) tell_of_let_go(builder, train);
   tell_of_stored(builder, train, fragment);  // Before it has any byte of the fragment.
+}
+
+// Another attempt may have the only copy of frames that this one must go without.
+void Dispatcher::tell_of_let_go(unsigned builder, TrainKey train) {
+  const auto is_only_in_builders = [this](TrainKey block) {
+    const Fragment& fragment = *buffer_.find(block);
+    return fragment.state == Fragment::State::gone && fragment.holders() > 0;
+  };
+  if (std::ranges::any_of(buffer_.overlapping(train), is_only_in_builders)) {
+    host_.send(builder_node(builder), Outbid{train});
+  }
 }
 
 // This is a fact, so unlike an assignment it needs no majority.

@@ -20,6 +20,18 @@ namespace trainline {
 // when one of its own deadlines has come, or when one of its builders falls silent or returns. What
 // depends on the pace of the whole hall strikes the oldest first. So fragments in the same Plight
 // form a line, which is served from its head for as long as something comes of that.
+//
+// A "train" here is a key: of a single train, or of a block. Blocks that overlap are unrelated to
+// it, and each has its own attempts (block_cutter.h). These hold between calls:
+//
+// - Only a fragment that is present is offered or sent, and it has one open offer at most.
+// - A builder has one attempt at a key, and is offered no key that it has claimed.
+// - Whoever changes a fragment files it, so the index has it in the sets that fit, with a look that
+//   is due no later than the first deadline of its offer, its claims or its patience.
+// - A fragment leaves the buffer unsaved only for lack of room, after the patience, or on a
+//   builder's word. It then keeps a reason for each of its trains, until they have verdicts.
+// - No choice here decides a train. Front-ends that disagree cost time and bandwidth, and the
+//   catalog takes the first verdict for each ID.
 class Dispatcher {
  public:
   Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer, TrainLog& log);
@@ -101,6 +113,7 @@ class Dispatcher {
                                    const QuoteBoard::Choice& choice) const;
   // False if no builder could be found.
   bool offer(TrainKey train, Fragment& fragment, Purpose want);
+  void tell_of_let_go(unsigned builder, TrainKey train);
   void tell_of_stored(unsigned builder, TrainKey train, const Fragment& fragment);
   void send_offer(unsigned builder, TrainKey train, const Fragment& fragment, Offer::Kind kind);
 

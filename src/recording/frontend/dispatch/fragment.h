@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "processing/module/fragment.h"
+#include "frontend/dispatch/contents.h"
 #include "protocol/messages.h"
 
 namespace trainline {
@@ -62,17 +62,14 @@ enum class Plight : std::uint8_t {
   none,
 };
 
-// What a front-end knows of one train, from the first word of it until its verdict.
+// What a front-end knows of one block or single train, from the first word of it until its verdict.
 struct Fragment {
   enum class State : std::uint8_t { expected, present, gone };
   State state = State::expected;
-  Instant since;           // When it entered this state.
-  EncodedFragment stream;  // While it is present.
-  Evidence evidence;       // Likewise.
-  Reason why_gone = Reason::none;
-  std::uint32_t lost_packets = 0;          // If that is why.
-  std::string detail;                      // As in Verdict.
-  bool stored = false;                     // A builder has said that storage has this fragment.
+  Instant since;  // When it entered this state. If that is `present`, when its first train came.
+  Contents contents;    // Unless it is expected. It has frames just while it is present.
+  WhyGone why_gone;     // Of the trains that are in no gap.
+  bool stored = false;  // A builder has said that storage has this fragment.
   std::uint8_t stored_modules = 0;         // Of the best attempt of which one has said so.
   Reason held_up_by = Reason::overload;    // What is to blame if the full buffer sheds it.
   std::map<unsigned, Claimant> claimants;  // By builder. Lapsed ones are removed.
@@ -81,7 +78,7 @@ struct Fragment {
   // Where the FragmentIndex has it.
   struct Listing {
     std::uint32_t sets = 0;
-    std::size_t waiting_bytes = 0;
+    KeptTrain::Load waiting;
     std::vector<unsigned> builders;
     std::optional<unsigned> offered_to;
     Instant next_look = Instant::max();
@@ -91,10 +88,15 @@ struct Fragment {
   // A builder that had claimed it, or had been offered it, has died or fallen silent.
   void lose_builder() {
     if (held_up_by == Reason::overload) held_up_by = Reason::builder_died;
-    if (why_gone == Reason::no_builder) why_gone = Reason::builder_died;
+    if (why_gone.reason == Reason::no_builder) why_gone.reason = Reason::builder_died;
   }
 
-  [[nodiscard]] std::uint32_t size() const { return stream.size(); }
+  // It has no claim, and this front-end has not offered it.
+  [[nodiscard]] bool is_untouched() const {
+    return claimants.empty() && search.offered_at == Instant{};
+  }
+  // The coordinator must leave its trains alone.
+  [[nodiscard]] bool is_at_work() const { return state == State::present || is_claimed(); }
   // How many builders that are not silent have all of it.
   [[nodiscard]] std::size_t holders() const {
     return std::ranges::count_if(

@@ -1,5 +1,9 @@
 #include "frontend/dispatch/fragment_buffer.h"
 
+#include <algorithm>
+#include <memory>
+#include <utility>
+
 namespace trainline {
 
 using Group = FragmentIndex::Group;
@@ -10,26 +14,52 @@ FragmentBuffer::FragmentBuffer(Host& host, const Config& config, TrainLog& log)
       reach_(host, config),
       size_(config),
       slot_bytes_(config.detector.shape.fragment_bytes()),
+      step_(config.detector.beat.step),
       has_bunches_(ScheduleTimes(config).bunch > 1),
       footprint_(static_cast<double>(slot_bytes_)),
       index_(config.detector.beat.step),
       anteroom_(config.detector.beat.step) {}
 
-bool FragmentBuffer::admit(TrainKey train, EncodedFragment stream, bool catching_up,
-                           Evidence evidence) {
-  Fragment* known = find(train);
-  if (known != nullptr) vacate(train, *known);
-  look_for_absence(catching_up);
-  footprint_ += (static_cast<double>(stream.size()) - footprint_) / 4;
-  if (!make_room(train, stream, catching_up)) return true;
-  load_ = load_ + stream;
-  Anteroom::Entry entry{host_.now(), std::move(stream), std::move(evidence)};
-  if (known == nullptr && has_bunches_ && pressed()) {
-    anteroom_.add(train, std::move(entry));
+SharedTrain FragmentBuffer::keep(EncodedTrain encoded, const Evidence& evidence) {
+  return std::make_shared<KeptTrain>(load_, host_.now(), std::move(encoded), evidence);
+}
+
+bool FragmentBuffer::place(TrainKey block, Contents contents) {
+  if (contents.kept() != 0 && block.count == 0 && has_bunches_ && !knows(block) && pressed()) {
+    anteroom_.add(block, contents.train_at(0));
     return false;
   }
-  place(train, known != nullptr ? *known : add(train), std::move(entry));
+  Fragment& fragment = expect(block);
+  check(fragment.state != Fragment::State::present, "a fragment that is present never changes");
+  if (contents.kept() != 0) {
+    mark_present(block, fragment, std::move(contents));
+    return true;
+  }
+  fragment.why_gone = contents.gap_at(0).value();
+  fragment.contents = contents.gaps().size() > 1 ? std::move(contents) : Contents();
+  mark_gone(block, fragment, fragment.why_gone.reason);
   return true;
+}
+
+void FragmentBuffer::expect_again(TrainKey block) {
+  Fragment& fragment = fragments_.at(block);
+  fragment.state = Fragment::State::expected;
+  fragment.since = host_.now();
+  fragment.contents = {};
+  note_change(block, fragment);
+}
+
+boost::container::small_vector<TrainKey, 2> FragmentBuffer::overlapping(TrainKey block) const {
+  boost::container::small_vector<TrainKey, 2> found;
+  if (block.count == 0 && knows(block)) found.push_back(block);
+  if (blocks_.empty()) return found;
+  const Extent extent = extent_of(block);
+  const TrainId earliest = block.train - std::min(raw(block.train), (longest_block_ - 1) * step_);
+  for (auto next = blocks_.lower_bound({block.run, earliest});
+       next != blocks_.end() && extent_of(*next).first() <= extent.last(); ++next) {
+    if (extent_of(*next).last() >= extent.first()) found.push_back(*next);
+  }
+  return found;
 }
 
 // With few slots, even a long pause leaves too few trains to show as catching up.
@@ -43,9 +73,11 @@ void FragmentBuffer::look_for_absence(bool catching_up) {
   if (has_woken || fell_behind) reach_.note_absence();
 }
 
-// False if the new fragment is dropped instead.
-bool FragmentBuffer::make_room(TrainKey train, const EncodedFragment& stream, bool catching_up) {
-  while (slots_for(load_ + stream) > room()) {
+std::optional<Reason> FragmentBuffer::make_room(TrainKey train, std::size_t bytes,
+                                                bool catching_up) {
+  look_for_absence(catching_up);
+  footprint_ += (static_cast<double>(bytes) - footprint_) / 4;
+  while (slots_for({load_.trains + 1, load_.bytes + bytes}) > room()) {
     // The reason counts only if that builder never gets the train saved.
     if (const std::optional<TrainKey> held = choose_held_victim()) {
       const Fragment& evicted = *present_.at(*held);
@@ -60,22 +92,20 @@ bool FragmentBuffer::make_room(TrainKey train, const EncodedFragment& stream, bo
                        victim ? "shed from the full buffer before any builder had taken it in"
                               : "shed at its readout: the buffer was full of trains under way");
     if (const auto unasked = victim ? anteroom_.take(*victim) : std::nullopt) {
-      unload(unasked->stream);
-      anteroom_.note_shed(victim.value(), why_shed(unasked->since, Reason::overload));
+      anteroom_.note_shed(victim.value(), why_shed((*unasked)->since, Reason::overload));
       continue;
     }
-    const Reason cause = victim ? why_shed(*present_.at(*victim)) : why_refused(catching_up);
-    drop(victim.value_or(train), cause);
-    if (!victim) return false;
+    if (!victim) return why_refused(catching_up);
+    drop(*victim, why_shed(*present_.at(*victim)));
   }
-  return true;
+  return std::nullopt;
 }
 
-void FragmentBuffer::place(TrainKey train, Fragment& fragment, Anteroom::Entry entry) {
+void FragmentBuffer::mark_present(TrainKey train, Fragment& fragment, Contents contents) {
   fragment.state = Fragment::State::present;
-  fragment.since = entry.since;
-  fragment.stream = std::move(entry.stream);
-  fragment.evidence = std::move(entry.evidence);
+  fragment.since = contents.since();
+  fragment.contents = std::move(contents);
+  fragment.why_gone = {};
   present_.try_emplace(train, &fragment);
   note_change(train, fragment);
 }
@@ -98,9 +128,9 @@ Reason FragmentBuffer::why_shed(Instant since, Reason held_up_by) const {
 // A new fragment is refused for the sake of old ones, and so shares their cause. After a pause,
 // that may be long over.
 Reason FragmentBuffer::why_refused(bool catching_up) const {
-  const Fragment& oldest = *present_.begin()->second;
-  const bool may_be_over = catching_up || oldest.since < woke_at_;
-  return may_be_over ? why_shed(host_.now(), Reason::overload) : why_shed(oldest);
+  const Fragment* oldest = present_.empty() ? nullptr : present_.begin()->second;
+  const bool may_be_over = catching_up || oldest == nullptr || oldest->since < woke_at_;
+  return may_be_over ? why_shed(host_.now(), Reason::overload) : why_shed(*oldest);
 }
 
 Reason FragmentBuffer::why_unsaved(const Fragment& fragment) const {
@@ -141,7 +171,7 @@ std::optional<TrainKey> FragmentBuffer::or_older_in_anteroom(std::optional<Train
 
 // A fragment that does not shrink is a little larger than a raw one, and still takes only one slot.
 std::size_t FragmentBuffer::slots_for(Load load) const {
-  return std::min(load.fragments, (load.bytes + slot_bytes_ - 1) / slot_bytes_);
+  return std::min(load.trains, (load.bytes + slot_bytes_ - 1) / slot_bytes_);
 }
 
 Duration FragmentBuffer::time_to_fill(std::size_t slots) const {
@@ -151,7 +181,7 @@ Duration FragmentBuffer::time_to_fill(std::size_t slots) const {
 
 // Trains that are saved out of turn leave their room to those that are late.
 Instant FragmentBuffer::safe_until(const Fragment& fragment) const {
-  const Duration left = lifetime() - period() * static_cast<Duration::rep>(load_.fragments - 1);
+  const Duration left = lifetime() - period() * static_cast<Duration::rep>(load_.trains - 1);
   return std::max(fragment.since + lifetime(), host_.now() + left);
 }
 
@@ -163,7 +193,7 @@ void FragmentBuffer::mark_gone(TrainKey train, Fragment& fragment, Reason reason
   vacate(train, fragment);
   fragment.state = Fragment::State::gone;
   fragment.since = host_.now();
-  fragment.why_gone = reason;
+  fragment.why_gone.reason = reason;
   fragment.search = {};
   note_change(train, fragment);
 }
@@ -173,8 +203,9 @@ void FragmentBuffer::forget(TrainKey train) {
     vacate(train, *fragment);
     index_.remove(train, *fragment);
     fragments_.erase(train);
+    blocks_.erase(train);
   } else if (!anteroom_.take_shed(train)) {
-    if (const auto unasked = anteroom_.take(train)) unload(unasked->stream);
+    anteroom_.take(train);
   }
 }
 
@@ -186,6 +217,8 @@ Fragment& FragmentBuffer::expect(TrainKey train) {
 Fragment& FragmentBuffer::add(TrainKey train) {
   Fragment& fragment = fragments_.try_emplace(train).first;
   fragment.since = host_.now();
+  if (train.count != 0) blocks_.insert(train);
+  longest_block_ = std::max(longest_block_, train.count);
   index_.plan_look(train, fragment, Instant{});
   return fragment;
 }
@@ -200,7 +233,9 @@ Fragment* FragmentBuffer::find(TrainKey train) {
   if (known != nullptr || !anteroom_.knows(train)) return known;
   Fragment& fragment = add(train);
   if (std::optional<Anteroom::Entry> entry = anteroom_.take(train)) {
-    place(train, fragment, std::move(*entry));
+    Contents contents(extent_of(train));
+    contents.add(std::move(*entry));
+    mark_present(train, fragment, std::move(contents));
   } else {
     mark_gone(train, fragment, anteroom_.take_shed(train).value());
   }
@@ -208,9 +243,9 @@ Fragment* FragmentBuffer::find(TrainKey train) {
 }
 
 bool FragmentBuffer::pressed() const {
-  const Load waiting{index_.in(Group::waiting).size() + anteroom_.size(),
-                     index_.waiting_bytes() + anteroom_.bytes()};
-  return waiting.fragments > 1 && slots_for(waiting) * 5 > room() * 3;
+  const Load waiting{index_.waiting().trains + anteroom_.size(),
+                     index_.waiting().bytes + anteroom_.bytes()};
+  return waiting.trains > 1 && slots_for(waiting) * 5 > room() * 3;
 }
 
 bool FragmentBuffer::is_alone_in_falling_behind() const {
@@ -218,13 +253,8 @@ bool FragmentBuffer::is_alone_in_falling_behind() const {
 }
 
 void FragmentBuffer::vacate(TrainKey train, Fragment& fragment) {
-  if (!present_.erase(train)) return;
-  unload(std::exchange(fragment.stream, {}));
-}
-
-void FragmentBuffer::unload(const EncodedFragment& stream) {
-  check(load_.fragments > 0 && load_.bytes >= stream.size(), "the buffer counts what it holds");
-  load_ = {load_.fragments - 1, load_.bytes - stream.size()};
+  present_.erase(train);
+  fragment.contents.let_go();
 }
 
 }  // namespace trainline

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <optional>
+#include <set>
 
 #include "config/config.h"
 #include "frontend/dispatch/anteroom.h"
@@ -14,8 +16,8 @@ namespace trainline {
 
 // The fragments that a front-end keeps until their trains are saved. They are freed in any order.
 //
-// Its size is counted in slots. A slot is the bytes of one raw fragment. So it holds `room()`
-// fragments that do not shrink, and more that do.
+// Its size is counted in slots. A slot is the bytes of one raw train of the module. So it holds
+// `room()` trains that do not shrink, and more that do. That includes those that are still uncut.
 class FragmentBuffer {
  public:
   using Fragments = IndexedMap<TrainKey, Fragment>;
@@ -26,10 +28,16 @@ class FragmentBuffer {
   void note_trigger(Instant time) { size_.note_trigger(time, slots_for(load_)); }
   // A train needs so long to enter a builder.
   void note_train_time(Duration time) { size_.note_train_time(time, slots_for(load_)); }
-  // Keeps a new fragment, and drops old ones to make room. If an overload has already spent bytes
-  // on the train of every old one, the new one is dropped instead. False if it waits in the
-  // anteroom, and so needs no tending yet.
-  bool admit(TrainKey train, EncodedFragment stream, bool catching_up, Evidence evidence = {});
+  // Drops old fragments for the sake of a new train. If an overload has already spent bytes on
+  // every old one, it returns why the new train must go instead.
+  std::optional<Reason> make_room(TrainKey train, std::size_t bytes, bool catching_up);
+  // Call after `make_room`.
+  SharedTrain keep(EncodedTrain encoded, const Evidence& evidence);
+  // The fragment is then present, or gone if it has only gaps. False if it waits in the anteroom,
+  // and so needs no tending yet.
+  bool place(TrainKey block, Contents contents);
+  // Of a fragment that is gone, and whose trains are coming after all.
+  void expect_again(TrainKey block);
   // The fragments so far came all at once, because word of their run was late.
   void note_late_run() { late_until_ = host_.now(); }
   // Frees the fragment's bytes, and remembers why for those who ask.
@@ -42,14 +50,20 @@ class FragmentBuffer {
   [[nodiscard]] Reason why_unsaved(const Fragment& fragment) const;
   Reach& reach() { return reach_; }
 
+  [[nodiscard]] Extent extent_of(TrainKey block) const { return {block, step_}; }
+  // The keys of the fragments that are not of single trains.
+  [[nodiscard]] const std::set<TrainKey>& blocks() const { return blocks_; }
+  // The fragments that have a train in common with this block.
+  [[nodiscard]] boost::container::small_vector<TrainKey, 2> overlapping(TrainKey block) const;
+
   // These two call the train in from the anteroom.
   Fragment& expect(TrainKey train);
   Fragment* find(TrainKey train);
   [[nodiscard]] bool knows(TrainKey train) const {
     return fragments_.contains(train) || anteroom_.knows(train);
   }
-  // No fragment is present, not even in the anteroom.
-  [[nodiscard]] bool is_empty() const { return load_.fragments == 0; }
+  // It has no frames, not even in the anteroom.
+  [[nodiscard]] bool is_empty() const { return load_.trains == 0; }
   [[nodiscard]] const Anteroom& anteroom() const { return anteroom_; }
   // This, `index` and `present` leave the anteroom out.
   [[nodiscard]] const Fragments& all() const { return fragments_; }
@@ -85,14 +99,7 @@ class FragmentBuffer {
   [[nodiscard]] Instant last_overflow() const { return last_overflow_; }
 
  private:
-  struct Load {
-    std::size_t fragments = 0;
-    std::size_t bytes = 0;
-
-    Load operator+(const EncodedFragment& stream) const {
-      return {fragments + 1, bytes + stream.size()};
-    }
-  };
+  using Load = KeptTrain::Load;
 
   [[nodiscard]] std::size_t slots_for(Load load) const;
   [[nodiscard]] Duration time_to_fill(std::size_t slots) const;
@@ -103,23 +110,24 @@ class FragmentBuffer {
   [[nodiscard]] Reason why_unsaved(Instant since) const;
   [[nodiscard]] Reason why_refused(bool catching_up) const;
   void look_for_absence(bool catching_up);
-  bool make_room(TrainKey train, const EncodedFragment& stream, bool catching_up);
   Fragment& add(TrainKey train);
-  void place(TrainKey train, Fragment& fragment, Anteroom::Entry entry);
+  void mark_present(TrainKey train, Fragment& fragment, Contents contents);
   void mark_gone(TrainKey train, Fragment& fragment, Reason reason);
   void vacate(TrainKey train, Fragment& fragment);
-  void unload(const EncodedFragment& stream);
 
   Host& host_;
   TrainLog& log_;
   Reach reach_;
   BufferSize size_;
   std::size_t slot_bytes_;
+  std::uint64_t step_;
   bool has_bunches_;
   double footprint_;  // The running mean.
-  Load load_;         // Of those that are present.
+  Load load_;         // It outlives the trains that count in it.
   Fragments fragments_;
   IndexedMap<TrainKey, Fragment*> present_;
+  std::set<TrainKey> blocks_;
+  std::uint32_t longest_block_ = 0;  // Of all that there have been.
   FragmentIndex index_;
   Anteroom anteroom_;
   std::uint64_t overflows_ = 0;

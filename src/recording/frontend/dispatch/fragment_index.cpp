@@ -29,20 +29,22 @@ void FragmentIndex::update(TrainKey train, Fragment& fragment) {
     (sets >> set & 1U) != 0 ? sets_.at(set).insert(train) : sets_.at(set).erase(train);
   }
   const bool is_waiting = (sets >> raw(Group::waiting) & 1U) != 0;
-  waiting_bytes_ -= listing.waiting_bytes;
-  listing.waiting_bytes = is_waiting ? fragment.stream.size() : 0;
-  waiting_bytes_ += listing.waiting_bytes;
+  const KeptTrain::Load own{fragment.contents.kept(), fragment.contents.bytes()};
+  const auto before = std::exchange(listing.waiting, is_waiting ? own : KeptTrain::Load{});
+  waiting_ = {waiting_.trains + listing.waiting.trains - before.trains,
+              waiting_.bytes + listing.waiting.bytes - before.bytes};
   list_claimants(train, fragment);
   if (listing.offered_to) --offers_.at(*listing.offered_to);
   listing.offered_to = fragment.search.offered_to;
   if (listing.offered_to) ++offers_[*listing.offered_to];
 
+  if (train.count != 0) return;
   const bool was_at_work = listing.is_at_work;
-  listing.is_at_work = fragment.state == Fragment::State::present || fragment.is_claimed();
+  listing.is_at_work = fragment.is_at_work();
   if (listing.is_at_work) {
     if (!was_at_work) accounts_.set(train, {});
   } else if (fragment.state == Fragment::State::gone) {
-    accounts_.set(train, {fragment.why_gone, fragment.lost_packets, fragment.detail});
+    accounts_.set(train, fragment.why_gone);
   } else {
     accounts_.erase(train);
   }

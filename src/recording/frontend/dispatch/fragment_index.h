@@ -32,12 +32,7 @@ class FragmentIndex {
     overloaded,   // Its builder says that most front-ends are pressed.
   };
   // What the coordinator is told of a train. With no reason, it is still being worked on.
-  struct Account {
-    Reason reason = Reason::none;
-    std::uint32_t lost_packets = 0;
-    std::string detail;
-    bool operator==(const Account&) const = default;
-  };
+  using Account = WhyGone;
 
   explicit FragmentIndex(std::uint64_t step) : accounts_(step) {}
 
@@ -63,7 +58,8 @@ class FragmentIndex {
   [[nodiscard]] std::size_t under_way() const {
     return in(Group::waiting).size() + in(Group::only_stored).size() - in(Group::untaken).size();
   }
-  [[nodiscard]] std::size_t waiting_bytes() const { return waiting_bytes_; }
+  [[nodiscard]] KeptTrain::Load waiting() const { return waiting_; }
+  // Of single trains.
   [[nodiscard]] const Stretches<Account>::ByFirst& accounts() const { return accounts_.all(); }
 
  private:
@@ -78,7 +74,7 @@ class FragmentIndex {
   std::map<unsigned, TrainSet> claimed_;
   std::map<unsigned, std::size_t> offers_;
   std::map<Instant, TrainSet> looks_;
-  std::size_t waiting_bytes_ = 0;
+  KeptTrain::Load waiting_;
   Stretches<Account> accounts_;
 };
 

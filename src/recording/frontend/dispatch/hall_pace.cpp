@@ -26,21 +26,22 @@ void HallPace::note_stored(std::optional<Duration> time) {
   if (time) storing_time_.note(*time);
 }
 
-void HallPace::note_sent(double fragments) {
+void HallPace::note_sent(double trains) {
   const Instant now = host_.now();
-  const Duration time = from_seconds(to_seconds(period_) * fragments / kUnusual);
+  const Duration time = from_seconds(to_seconds(period_) * trains / kUnusual);
   sending_until_ = std::min(std::max(sending_until_, now) + time, now + burst_ + times_.takeover);
 }
 
-void HallPace::note_offer() {
-  offering_until_ = std::max(offering_until_, host_.now()) + period_ / ScheduleTimes::kMargin;
+void HallPace::note_offer(unsigned trains) {
+  offering_until_ =
+      std::max(offering_until_, host_.now()) + period_ * trains / ScheduleTimes::kMargin;
   offering_until_ = std::min(offering_until_, host_.now() + burst_);
 }
 
 // If a train is in before the next is due, the link has room to spare.
-bool HallPace::may_offer() const {
+bool HallPace::may_offer(unsigned trains) const {
   return intake_time_.get() <= burst_ ||
-         offering_until_ <= host_.now() + burst_ - period_ / ScheduleTimes::kMargin;
+         offering_until_ <= host_.now() + burst_ - period_ * trains / ScheduleTimes::kMargin;
 }
 
 Duration HallPace::longest_silence() const {

@@ -25,10 +25,10 @@ class HallPace {
   void note_intake(std::optional<Duration> time);
   // A train has been stored. The time is from its intake, if that is known.
   void note_stored(std::optional<Duration> time);
-  // This share of a fragment has been sent to a first attempt.
-  void note_sent(double fragments);
-  // A train has been offered for the first time, by any front-end.
-  void note_offer();
+  // So many of this module's trains have been sent to a first attempt.
+  void note_sent(double trains);
+  // A block of so many trains has been offered for the first time, by any front-end.
+  void note_offer(unsigned trains);
   // No fragment is waiting for anything.
   void note_rest() { no_intake_since_ = none_stored_since_ = std::nullopt; }
 
@@ -51,7 +51,7 @@ class HallPace {
   [[nodiscard]] Duration longest_attempt(Duration otherwise) const;
   // A backlog goes out at twice the beam's rate. All at once, its trains would share this
   // front-end's link with the oldest ones, whose room is needed first.
-  [[nodiscard]] bool may_offer() const;
+  [[nodiscard]] bool may_offer(unsigned trains) const;
   [[nodiscard]] bool is_storing() const { return host_.now() - stored_at_ < times_.takeover; }
   // This front-end is sending much faster than the beam comes in, so its link may be what builders
   // are waiting for.

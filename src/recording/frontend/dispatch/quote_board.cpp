@@ -87,7 +87,8 @@ std::optional<Duration> QuoteBoard::quickest() const {
 // measure itself on.
 Duration QuoteBoard::hoped_train_time(Duration keep) const {
   // The longest that would leave time for a second attempt, and let the builders keep up.
-  const Duration enough = std::min(keep / 2 / ScheduleTimes::kMargin, period_ * count_);
+  const Duration enough =
+      std::min(keep / 2 / ScheduleTimes::kMargin, period_ * times_.block * count_);
   return std::min(enough, quickest().value_or(enough));
 }
 

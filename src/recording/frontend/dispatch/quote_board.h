@@ -51,10 +51,17 @@ class QuoteBoard {
 
   // Small trains that come quickly are routed and offered in bunches, so that their messages share
   // packets and wake-ups.
+  //
+  // Blocks take turns by their cell and their offset in it. By the cell alone, the short blocks of
+  // slow triggers would all go to one builder.
   [[nodiscard]] Route route(TrainId train) const {
-    return {TrainId{raw(train) / step_ / bunch_}, count_};
+    const std::uint64_t number = raw(train) / step_;
+    return {TrainId{number / bunch_ / times_.block + number % times_.block}, count_};
   }
-  [[nodiscard]] Duration bunch_time() const { return period_ * static_cast<Duration::rep>(bunch_); }
+  // From one first offer to the next, in a healthy hall.
+  [[nodiscard]] Duration bunch_time() const {
+    return period_ * static_cast<Duration::rep>(bunch_ * times_.block);
+  }
   [[nodiscard]] TrainId first_of_bunch(TrainId train) const {
     return train - raw(train) % (step_ * bunch_);
   }

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <iterator>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/ids.h"
@@ -13,10 +15,15 @@
 namespace trainline {
 
 // An ordered set of trains that mostly lie close together. It has a bit for each ID, so the trains
-// of a full buffer stay in the processor's cache.
+// of a full buffer stay in the processor's cache. Blocks are few, and several can begin with one
+// ID.
 class TrainSet {
  public:
   void insert(TrainKey train) {
+    if (train.count != 0) {
+      blocks_.insert(train);
+      return;
+    }
     auto entry = word_of(train);
     if (entry == words_.end()) entry = words_.emplace(start_of(train), 0).first;
     std::uint64_t& word = entry->second;
@@ -24,6 +31,10 @@ class TrainSet {
     word |= bit_of(train);
   }
   void erase(TrainKey train) {
+    if (train.count != 0) {
+      blocks_.erase(train);
+      return;
+    }
     const auto word = word_of(train);
     if (word == words_.end() || (word->second & bit_of(train)) == 0) return;
     --size_;
@@ -31,26 +42,26 @@ class TrainSet {
     if (word->second == 0) words_.erase(word);
   }
 
-  [[nodiscard]] std::size_t size() const { return size_; }
-  [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] std::size_t size() const { return size_ + blocks_.size(); }
+  [[nodiscard]] bool empty() const { return size() == 0; }
   [[nodiscard]] bool contains(TrainKey train) const { return from(train) == train; }
   [[nodiscard]] std::optional<TrainKey> first() const { return from({}); }
   [[nodiscard]] std::optional<TrainKey> after(TrainKey train) const {
-    return from({train.run, train.train + 1});
+    return from({train.run, train.train, train.count + 1});
   }
   // This one, or else the next.
   [[nodiscard]] std::optional<TrainKey> from(TrainKey train) const {
-    for (auto word = words_.lower_bound(start_of(train)); word != words_.end(); ++word) {
-      const auto& [start, all] = *word;
-      const std::uint64_t bits = start == start_of(train) ? all & ~(bit_of(train) - 1) : all;
-      if (bits != 0) return TrainKey{start.run, start.train + std::countr_zero(bits)};
-    }
-    return std::nullopt;
+    const auto single = single_from({train.run, train.train + (train.count == 0 ? 0 : 1)});
+    const auto block = blocks_.lower_bound(train);
+    return block == blocks_.end() || (single && *single < *block) ? single : *block;
   }
   [[nodiscard]] std::optional<TrainKey> last() const {
-    if (empty()) return std::nullopt;
+    std::optional<TrainKey> found;
+    if (!blocks_.empty()) found = *blocks_.rbegin();
+    if (words_.empty()) return found;
     const auto& [start, bits] = *words_.rbegin();
-    return TrainKey{start.run, start.train + (std::bit_width(bits) - 1)};
+    const TrainKey single{start.run, start.train + (std::bit_width(bits) - 1)};
+    return std::max(single, found.value_or(single));
   }
   [[nodiscard]] std::vector<TrainKey> members() const {
     std::vector<TrainKey> all;
@@ -64,16 +75,26 @@ class TrainSet {
   static TrainKey start_of(TrainKey key) { return {key.run, key.train - raw(key.train) % kBits}; }
   static std::uint64_t bit_of(TrainKey key) { return std::uint64_t{1} << raw(key.train) % kBits; }
 
+  [[nodiscard]] std::optional<TrainKey> single_from(TrainKey train) const {
+    for (auto word = words_.lower_bound(start_of(train)); word != words_.end(); ++word) {
+      const auto& [start, all] = *word;
+      const std::uint64_t bits = start == start_of(train) ? all & ~(bit_of(train) - 1) : all;
+      if (bits != 0) return TrainKey{start.run, start.train + std::countr_zero(bits)};
+    }
+    return std::nullopt;
+  }
+
   // Most trains join at one end and leave at the other.
   Words::iterator word_of(TrainKey train) {
     const TrainKey start = start_of(train);
-    if (empty() || words_.begin()->first == start) return words_.begin();
+    if (words_.empty() || words_.begin()->first == start) return words_.begin();
     const auto last = std::prev(words_.end());
     return last->first == start ? last : words_.find(start);
   }
 
-  Words words_;  // None is 0.
-  std::size_t size_ = 0;
+  Words words_;           // None is 0.
+  std::size_t size_ = 0;  // Of those.
+  std::set<TrainKey> blocks_;
 };
 
 }  // namespace trainline

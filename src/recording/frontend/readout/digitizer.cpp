@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "catalog/constants_coverage.h"
+#include "catalog/ledger_row.h"
 #include "catalog/pulse_plan.h"
 #include "sources/burst.h"
 
@@ -19,12 +20,6 @@ constexpr Duration kShortestPause = 50ms;
 // A train that has waited this part of the buffer's time for a core is left for its builder to
 // judge.
 constexpr int kBehindAfterPart = 4;
-
-// A module whose IDs run ahead may have had a builder ask for the train before its time.
-bool may_still_come(const Fragment& fragment) {
-  return fragment.state == Fragment::State::expected ||
-         (fragment.state == Fragment::State::gone && fragment.why_gone == Reason::other_ids);
-}
 
 // Why these are not the frames of the run's pulses, or would get other cells' offsets. With gain
 // stages, any cell has its constants.
@@ -72,8 +67,12 @@ bool is_abandoned(const Run& run, Duration patience) {
 
 // 0 if the run is not known to have a train of the module.
 TrainId last_saved(const Run& run, unsigned module) {
-  for (const auto& [train, verdict] : run.verdicts | std::views::reverse) {
-    if (verdict.good().contains(module)) return train;
+  for (const Verdict& verdict : run.verdicts | std::views::values | std::views::reverse) {
+    if (!verdict.present().contains(module)) continue;
+    const std::vector<LedgerRow> rows = rows_of(verdict, run.step());
+    for (const LedgerRow& row : rows | std::views::reverse) {
+      if (row.good().contains(module)) return row.train;
+    }
   }
   // Storage may have taken the verdicts.
   const bool has_all = run.tally.complete != 0 && run.tally.complete == run.tally.total();
@@ -84,14 +83,14 @@ TrainId last_saved(const Run& run, unsigned module) {
 
 Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Duration patience, Feed feed,
                      const Catalog& catalog, ModuleRecipes& recipes, FragmentBuffer& buffer,
-                     Finished finished)
+                     BlockCutter& cutter)
     : host_(host),
       detector_(detector),
       patience_(patience),
       catalog_(catalog),
       recipes_(recipes),
       buffer_(buffer),
-      finished_(std::move(finished)),
+      cutter_(cutter),
       samples_(host, detector.shape),
       demand_{.lacks = [this](TrainKey train) { return lacks(train); }},
       ids_(detector, {.believed = std::bind_front(&Digitizer::on_believed, this),
@@ -148,10 +147,7 @@ void Digitizer::on_finding(const StepFinding& finding) {
   std::optional<TrainId>& left_after = share->second.left_after;
   if (finding.kind == astray) {
     left_after = std::min(left_after.value_or(kNoHorizon), train - detector_.beat.step);
-    const Fragment* fragment = buffer_.find(finding.train);
-    if (fragment != nullptr && fragment->state == Fragment::State::present) {
-      drop(finding.train, {Reason::other_ids});
-    }
+    cutter_.discard_astray(finding.train);
   } else if (finding.kind == in_step && left_after && train > *left_after) {
     left_after.reset();
     share->second.has_jumped = false;
@@ -159,10 +155,16 @@ void Digitizer::on_finding(const StepFinding& finding) {
   }
 }
 
-void Digitizer::on_claim(TrainKey train) {
-  const auto found = waiting_.find(train.train);
-  if (found != waiting_.end() && try_to_place(found->second, train.run)) waiting_.erase(found);
+void Digitizer::on_claim(TrainKey block) {
+  const TrainId last = buffer_.extent_of(block).last().train;
+  for (auto it = waiting_.lower_bound(block.train); it != waiting_.end() && it->first <= last;) {
+    it = try_to_place(it->second, block.run) ? waiting_.erase(it) : std::next(it);
+  }
   encoding_.run();
+}
+
+std::optional<WhyGone> Digitizer::why_passed(TrainKey train) const {
+  return has_passed(train) ? std::optional(account_of(why_absent(train))) : std::nullopt;
 }
 
 bool Digitizer::has_passed(TrainKey train) const {
@@ -180,8 +182,8 @@ bool Digitizer::has_passed(TrainKey train) const {
     return true;
   }
   // The builder that asks has the train from another module, so this one's is due.
-  const Fragment* asked = buffer_.find(train);
-  return asked != nullptr && host_.now() - asked->since > patience;
+  const auto asked = cutter_.standing_of(train);
+  return asked && host_.now() - asked->since > patience;
 }
 
 ReadoutFault Digitizer::why_absent(TrainKey train) const {
@@ -238,7 +240,7 @@ std::vector<std::pair<TrainId, ReadoutFault>> Digitizer::absent_trains() {
         std::min(run->last.value_or(kNoHorizon), std::max(so_far.through, run->newest_decided));
     const auto is_known = [&](TrainId train) {
       return !run->contains(train) || run->has_verdict(train) || buffer_.knows({run->id, train}) ||
-             is_on_its_way({run->id, train});
+             cutter_.standing_of({run->id, train}) || is_on_its_way({run->id, train});
     };
     Share& share = shares_.at(id);
     std::erase_if(share.absent, is_known);
@@ -252,16 +254,10 @@ std::vector<std::pair<TrainId, ReadoutFault>> Digitizer::absent_trains() {
   return absent;
 }
 
-void Digitizer::drop(TrainKey train, const ReadoutFault& fault) {
-  buffer_.drop(train, fault.reason);
-  Fragment& fragment = buffer_.expect(train);
-  fragment.lost_packets = fault.lost_packets;
-  fragment.detail = detail_of(fault);
-}
-
-std::string Digitizer::detail_of(const ReadoutFault& fault) const {
-  if (fault.cause.empty()) return {};
-  return fmt::format("at {}, the detector {:.300}", node_name(host_.self()), fault.cause);
+WhyGone Digitizer::account_of(const ReadoutFault& fault) const {
+  if (fault.cause.empty()) return {fault.reason, fault.lost_packets};
+  return {fault.reason, fault.lost_packets,
+          fmt::format("at {}, the detector {:.300}", node_name(host_.self()), fault.cause)};
 }
 
 std::string Digitizer::complaint() {
@@ -534,9 +530,9 @@ bool Digitizer::fits(const Demand::Window& window, const ReadTrain& delivery,
   }
   const Share& share = shares_.at(window.run);
   if (!share.left_after) return share.has_joined;
-  const Fragment* asked = buffer_.find({window.run, delivery.train});
+  const auto asked = cutter_.standing_of({window.run, delivery.train});
   return delivery.train > *share.left_after &&
-         (is_asked_for || (asked != nullptr && asked->state == Fragment::State::expected));
+         (is_asked_for || (asked && asked->state == Fragment::State::expected));
 }
 
 // False if the train must wait on.
@@ -550,7 +546,7 @@ bool Digitizer::try_to_place(Waiting& waiting, std::optional<RunId> asking) {
     }
     waiting.train.run = run->id;
     if (const auto encoded = std::exchange(waiting.encoded, std::nullopt)) {
-      waiting.train.frames = encoded->encoder->restore(encoded->frames);
+      waiting.train.frames = encoded->encoder->restore(encoded->train);
     }
     Evidence evidence = waiting.entry.evidence;
     const Share& share = shares_.at(window.run);
@@ -589,8 +585,8 @@ void Digitizer::take_into_run(TrainKey train, ReadTrain delivery, const Evidence
     if (!detector_.gives_train_ids()) warn(train.train, delivery.fault.cause);
   }
   const bool is_encoding = is_on_its_way(train);
-  if (const Fragment* known = buffer_.find(train);
-      is_encoding || (known != nullptr && !may_still_come(*known))) {
+  if (const auto known = cutter_.standing_of(train);
+      is_encoding || (known && !known->may_still_come())) {
     // Builders may have begun on the first, or have been told that there is none.
     if (delivery.outcome == Outcome::whole &&
         (is_encoding || known->state == Fragment::State::present)) {
@@ -606,12 +602,8 @@ void Digitizer::take_into_run(TrainKey train, ReadTrain delivery, const Evidence
     if (!shed) return;
     train = *shed;
   }
-  if (delivery.outcome == Outcome::failed) {
-    drop(train, delivery.fault);
-  } else {
-    buffer_.drop(train, Reason::overload);
-  }
-  finished_(train);
+  const bool has_failed = delivery.outcome == Outcome::failed;
+  cutter_.add_gap(train, has_failed ? account_of(delivery.fault) : WhyGone{Reason::overload});
 }
 
 std::shared_ptr<const ModuleEncoder> Digitizer::encoder_for(TrainKey train, Duration waited) {
@@ -623,14 +615,12 @@ std::shared_ptr<const ModuleEncoder> Digitizer::encoder_for(TrainKey train, Dura
 
 void Digitizer::on_encoded(TrainKey train, EncodingQueue::Encoded encoded,
                            const Evidence& evidence) {
-  EncodedFragment fragment(encoded.frames);
-  encoded_bytes_ += fragment.size();
+  encoded_bytes_ += encoded.train.size();
   if (encoded.encoder->recipe().form != Processing::photons) let_go_of_frames(train, encoded);
   if (!lacks(train)) return;
   const bool catching_up = host_.now() - behind_at_ < detector_.buffer / 2;
-  const bool needs_tending = buffer_.admit(train, std::move(fragment), catching_up, evidence);
+  cutter_.add(train, std::move(encoded.train), evidence, catching_up);
   if (catching_up && was_announced_too_late(train)) buffer_.note_late_run();
-  if (needs_tending) finished_(train);
 }
 
 // Trains are encoded in the order in which they were placed, so the search is short.
@@ -670,9 +660,9 @@ std::set<TrainKey> Digitizer::on_their_way() const {
 }
 
 bool Digitizer::lacks(TrainKey train) const {
-  const Fragment* known = buffer_.find(train);
+  const auto known = cutter_.standing_of(train);
   return catalog_.open_runs().contains(train.run) && !catalog_.is_closed(train) &&
-         !is_on_its_way(train) && (known == nullptr || may_still_come(*known));
+         !is_on_its_way(train) && (!known || known->may_still_come());
 }
 
 void Digitizer::note_fault(TrainId train, std::string_view cause) {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "catalog/catalog.h"
+#include "frontend/dispatch/block_cutter.h"
 #include "frontend/dispatch/fragment_buffer.h"
 #include "frontend/readout/encoding_queue.h"
 #include "frontend/readout/frame_intake.h"
@@ -27,28 +28,25 @@ struct Feed {
 };
 
 // Stands between the detector's source and the buffer. It tells the source which trains the open
-// runs want, checks those that it delivers, has them encoded, and buffers each under its run. It
-// also knows why a train did not come.
+// runs want, checks those that it delivers, has them encoded, and hands each to the cutter under
+// its run. It also knows why a train did not come.
 class Digitizer {
  public:
-  // A train has been read out, or has failed to be.
-  using Finished = std::function<void(TrainKey)>;
-
   Digitizer(Host& host, const DetectorConfig& detector, Duration patience, Feed feed,
             const Catalog& catalog, ModuleRecipes& recipes, FragmentBuffer& buffer,
-            Finished finished);
+            BlockCutter& cutter);
 
   // Returns the time until it is next needed.
   Duration advance();
   void on_peek(NodeId builder, const Peek& peek);
   void on_beat(unsigned control, const ControlBeat& beat) { clock_.hear(control, beat); }
   void on_finding(const StepFinding& finding);
-  void on_verdict(const Verdict& verdict) { probation_.on_verdict(verdict); }
-  // A builder asks for a train that is not in the buffer.
-  void on_claim(TrainKey train);
+  void on_verdict(const Verdict& verdict) { probation_.on_verdict(verdict, detector_.beat.step); }
+  // A builder asks for these trains, which may not be in the buffer.
+  void on_claim(TrainKey block);
 
-  // Whether the train's moment has passed, so that it is either in the buffer or never will be.
-  [[nodiscard]] bool has_passed(TrainKey train) const;
+  // Why a train is not in the buffer, once its moment has passed and it never will be.
+  [[nodiscard]] std::optional<WhyGone> why_passed(TrainKey train) const;
   // They have been read out, and are on their way to the buffer.
   [[nodiscard]] std::set<TrainKey> on_their_way() const;
   // Why a train that has passed is not in the buffer.
@@ -57,8 +55,7 @@ class Digitizer {
   [[nodiscard]] std::vector<TrainSpan> unannounced() const;
   // The same for each train that is overdue and has no verdict, if nobody has asked for it.
   [[nodiscard]] std::vector<std::pair<TrainId, ReadoutFault>> absent_trains();
-  void drop(TrainKey train, const ReadoutFault& fault);
-  [[nodiscard]] std::string detail_of(const ReadoutFault& fault) const;
+  [[nodiscard]] WhyGone account_of(const ReadoutFault& fault) const;
   // No run's train up to this one is still to be read out.
   [[nodiscard]] TrainId read_through() const { return read_through_; }
 
@@ -116,6 +113,7 @@ class Digitizer {
     }
   };
 
+  [[nodiscard]] bool has_passed(TrainKey train) const;
   void state_demand();
   void greet(const Run& run);
   void follow_ids(const Run& run, Share& share);
@@ -149,7 +147,7 @@ class Digitizer {
   const Catalog& catalog_;
   ModuleRecipes& recipes_;
   FragmentBuffer& buffer_;
-  Finished finished_;
+  BlockCutter& cutter_;
   LiveSamples samples_;
   Demand demand_;
   HallClock clock_{host_};

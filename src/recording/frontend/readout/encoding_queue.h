@@ -11,13 +11,13 @@
 
 namespace trainline {
 
-// Turns trains into fragments, on as many cores as that takes. A job is some consecutive frames,
+// Encodes trains, on as many cores as that takes. A job is some consecutive frames,
 // which may be of several trains. Jobs end in any order, and trains leave in the order in which
 // they came.
 class EncodingQueue {
  public:
   struct Encoded {
-    EncodedTrain frames;
+    EncodedTrain train;
     std::shared_ptr<const ModuleEncoder> encoder;
   };
   struct Hooks {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "catalog/ledger_row.h"
+
 namespace trainline {
 
 void Probation::on_train(TrainId train, bool may_hide_pause, bool begins_anew, Instant now) {
@@ -23,15 +25,18 @@ void Probation::add(TrainKey train, EncodingQueue::Encoded encoded, const Eviden
 }
 
 // The first trains after a pause can be kept apart too, so only a good one ends the wait.
-void Probation::on_verdict(const Verdict& verdict) {
-  if (hold_ups_.empty() || verdict.train > newest_) return;
-  const ModuleSet good = verdict.good();
-  for (HoldUp& it : hold_ups_) {
-    if (verdict.train <= it.last) break;
-    if (verdict.out_of_step.contains(module_)) it.finding = Finding::slipped;
-    if (good.contains(module_) && good.size() > 1) it.finding = Finding::paused;
+void Probation::on_verdict(const Verdict& verdict, std::uint64_t step) {
+  if (hold_ups_.empty()) return;
+  for (const LedgerRow& row : rows_of(verdict, step)) {
+    if (row.train > newest_) return;
+    const ModuleSet good = row.good();
+    for (HoldUp& it : hold_ups_) {
+      if (row.train <= it.last) break;
+      if (row.out_of_step.contains(module_)) it.finding = Finding::slipped;
+      if (good.contains(module_) && good.size() > 1) it.finding = Finding::paused;
+    }
+    while (!hold_ups_.empty() && hold_ups_.front().finding == Finding::paused) release_oldest();
   }
-  while (!hold_ups_.empty() && hold_ups_.front().finding == Finding::paused) release_oldest();
 }
 
 void Probation::advance(Instant now) {

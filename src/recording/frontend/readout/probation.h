@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <deque>
 #include <functional>
 #include <map>
@@ -27,7 +28,8 @@ class Probation {
   void on_train(TrainId train, bool may_hide_pause, bool begins_anew, Instant now);
   // Releases the train at once, unless it is of such a hold-up.
   void add(TrainKey train, EncodingQueue::Encoded encoded, const Evidence& evidence);
-  void on_verdict(const Verdict& verdict);
+  // `step` is from one train's ID to the next.
+  void on_verdict(const Verdict& verdict, std::uint64_t step);
   void advance(Instant now);
 
   [[nodiscard]] const std::map<TrainKey, Held>& held() const { return held_; }
