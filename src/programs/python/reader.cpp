@@ -72,14 +72,21 @@ std::vector<std::unique_ptr<SourceReader>> open_sources(const RunReader& reader)
   });
 }
 
+// Its trains, as Python's ranges.
+py::list ranges_of(const ReadingIndex& index) {
+  const py::object range = py::module_::import("builtins").attr("range");
+  py::list ranges;
+  for (const TrainPlaces::Span& it : index.trains.spans()) {
+    ranges.append(range(raw(it.first), raw(it.last) + 1, it.step));
+  }
+  return ranges;
+}
+
 py::tuple source_facts(const SourceReader& reader) {
   const ReadingIndex& index = reader.index();
   const SourceSpec source = reader.source().value_or(
       SourceSpec{index.manifest ? index.manifest->source_name : track_tag(index.run)});
-  std::vector<std::uint64_t> trains;
-  trains.reserve(index.trains.size());
-  for (const auto& [train, files] : index.trains) trains.push_back(raw(train));
-  return py::make_tuple(source.name, array_specs(source), trains,
+  return py::make_tuple(source.name, array_specs(source), ranges_of(index),
                         index.manifest && index.manifest->complete, index.gaps);
 }
 
@@ -115,11 +122,9 @@ void bind_reader(py::module_& module) {
       .def("facts",
            [](const RunReader& reader) {
              const ReadingIndex& index = reader.index();
-             std::vector<std::uint64_t> trains;
-             for (const auto& [train, files] : index.trains) trains.push_back(raw(train));
-             return py::make_tuple(raw(index.run), processing_name(reader.processing()), trains,
-                                   index.modules.members(), reader.planes(), reader.rows(),
-                                   reader.cols());
+             return py::make_tuple(raw(index.run), processing_name(reader.processing()),
+                                   ranges_of(index), index.modules.members(), reader.planes(),
+                                   reader.rows(), reader.cols());
            })
       .def("standing",
            [](const RunReader& reader) {

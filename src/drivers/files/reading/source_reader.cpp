@@ -21,9 +21,9 @@ std::shared_ptr<const Seal> SourceReader::seal_of(std::size_t file) {
 
 std::vector<Bytes> SourceReader::read(TrainId train) {
   const auto file = index_.trains.find(train);
-  if (file == index_.trains.end()) return {};
-  const std::string& name = index_.files[file->second].at(0).name;
-  const std::shared_ptr<const Seal> seal = seal_of(file->second);
+  if (!file) return {};
+  const std::string& name = index_.files[*file].at(0).name;
+  const std::shared_ptr<const Seal> seal = seal_of(*file);
   const auto entry = std::ranges::lower_bound(
       seal->entries, train, {}, [](const Seal::Entry& it) { return it.info.key.train; });
   std::optional<Piece> piece;
