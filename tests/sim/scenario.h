@@ -26,7 +26,10 @@ enum class Focus : std::uint8_t {
   queues,    // Runs have others queued behind them.
 };
 
+enum class Travel : std::uint8_t { singly, in_blocks };
+
 // Draws a hall, its runs and its faults from the seed, and plays them out.
-Result simulate(std::uint64_t seed, Trace trace = Trace::off, Focus focus = Focus::all);
+Result simulate(std::uint64_t seed, Trace trace = Trace::off, Focus focus = Focus::all,
+                Travel travel = Travel::singly);
 
 }  // namespace trainline::sim
