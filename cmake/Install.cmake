@@ -19,6 +19,11 @@ install(PROGRAMS ${PROJECT_BINARY_DIR}/libexec/etcd ${PROJECT_BINARY_DIR}/libexe
 install(DIRECTORY docs examples ${PROJECT_BINARY_DIR}/licenses
         DESTINATION share/doc/trainline COMPONENT runtime PATTERN __pycache__ EXCLUDE)
 install(FILES README.md CHANGELOG.md LICENSE DESTINATION share/doc/trainline COMPONENT runtime)
+install(DIRECTORY journal DESTINATION share/doc/trainline COMPONENT runtime
+        FILES_MATCHING PATTERN *.md PATTERN __pycache__ EXCLUDE)
+foreach(folder IN ITEMS src/drivers/files src/recording tests tests/sim)
+  install(FILES ${folder}/README.md DESTINATION share/doc/trainline/${folder} COMPONENT runtime)
+endforeach()
 
 # `trainline chaos` finds the checker in lib/python, in the build folder as in an installed tree.
 install(DIRECTORY python/trainline_check DESTINATION lib/python COMPONENT runtime
