@@ -40,7 +40,7 @@ ReadingIndex::ReadingIndex(const fs::path& folder, RunId track)
 
 void ReadingIndex::read() {
   files.clear();
-  trains.clear();
+  trains = {};
   gaps.clear();
   manifest = read_manifest(folder, run);
   if (manifest && !is_track(run)) run = manifest->run;
@@ -88,7 +88,7 @@ void ReadingIndex::note_unlisted(const std::map<std::uint32_t, Files>& present) 
   }
   const auto is_left_out = [this](TrainId train) {
     const Manifest::Selection& wanted = manifest->selection;
-    return wanted.first <= train && train <= wanted.last && !trains.contains(train);
+    return wanted.first <= train && train <= wanted.last && !trains.find(train);
   };
   for (const Files& batch : present | std::views::values) {
     const FileSum& file = batch.begin()->second;
@@ -124,7 +124,7 @@ void ReadingIndex::add(const Files& batch, const std::string& which_trains) {
     gaps.push_back(fmt::format("{} of {}{}", what, which_trains, first_cause));
   }
   if (!held) return;
-  for (const TrainId train : *held) trains[train] = files.size();
+  trains.set(*held, files.size());
   files.push_back(std::move(readable));
 }
 
