@@ -15,13 +15,12 @@ bool are_of_two_triggers(const FrameHeader& one, const FrameHeader& other) {
 }
 
 bool is_beyond_doubt(const Evidence& it) {
-  return it.header.stamp && !it.is_new && !it.out_since && !it.is_id_unconfirmed && !it.has_jumped;
+  return !it.is_new && !it.out_since && !it.is_id_unconfirmed && !it.has_jumped;
 }
 
 // `next` is a brief, whose history ends with its own train unless that is unchanged.
 bool follows_evenly(const Evidence& before, const Evidence& next, TrainId train) {
-  return is_beyond_doubt(before) && is_beyond_doubt(next) &&
-         before.restarted_at == next.restarted_at && !next.history.empty() &&
+  return before.header.stamp && before.restarted_at == next.restarted_at && !next.history.empty() &&
          next.history.back().train == train && next.history.back().is_even &&
          next.history.back().stamp == next.header.stamp;
 }
@@ -113,23 +112,21 @@ BlockStep::Outcome BlockStep::check() {
     return outcome;
   }
   bool is_runs_own = true;
-  Briefs briefs;
   std::uint32_t unsteady_through = 0;
   for (std::uint32_t offset = 0; offset < outcome.trains.size(); ++offset) {
     const ModuleSet modules = outcome.trains[offset].modules;
     if (modules.empty()) continue;
     is_runs_own = prove(offset, outcome) && is_runs_own;
-    if (outcome.trains[offset].good != modules || offset < unsteady_through) continue;
+    if (!is_runs_own || offset < unsteady_through) continue;
     const std::uint32_t last = unsteady_through = steady_through(offset, outcome.trains);
     if (last < offset + 3) continue;
     ++outcome.full_proofs;
-    if (!is_in_step(last, modules)) continue;
-    while (offset < last) {
-      TrainStep& train = outcome.trains[++offset];
-      train.good = modules;
-      list_briefs(offset, modules, briefs);
-      std::tie(train.triggered_at, train.time_quality) = measure_time(detector_, briefs);
-    }
+    const ModuleSet good = outcome.trains[offset].good;
+    if (check_step(detector_, evidence_of(last), checked_by_).good != good) continue;
+    // A module that is out of step must hear of the last train too.
+    const std::uint32_t through = good == modules ? last : last - 1;
+    copy_proof(offset, through, outcome.trains);
+    offset = through;
   }
   if (is_runs_own) return outcome;
   std::erase_if(outcome.findings,
@@ -203,24 +200,44 @@ bool BlockStep::prove(std::uint32_t offset, Outcome& outcome) {
 std::uint32_t BlockStep::steady_through(std::uint32_t first,
                                         std::span<const TrainStep> trains) const {
   const ModuleSet modules = trains[first].modules;
-  if (first + 1 == trains.size() || !elsewhere_.empty() ||
+  const ModuleSet good = trains[first].good;
+  if (first + 1 == trains.size() || good.empty() || !elsewhere_.empty() ||
       (modules.size() == 1 && !lone_out_since_.empty())) {
     return first;
   }
+  const std::vector<unsigned> members = modules.members();
+  const auto are_sure = [&](const Briefs& briefs) {
+    for (std::size_t at = 0; at < briefs.size(); ++at) {
+      if (good.contains(members[at]) && !is_beyond_doubt(*briefs[at])) return false;
+    }
+    return true;
+  };
   Briefs before;
   Briefs next;
   list_briefs(first, modules, before);
+  if (!are_sure(before)) return first;
   std::uint32_t last = first;
   for (; last + 1 < trains.size() && trains[last + 1].modules == modules; ++last) {
     list_briefs(last + 1, modules, next);
-    if (!keep_pace(detector_, before, next, train_at(last + 1))) break;
+    if (!are_sure(next) || !keep_pace(detector_, before, next, train_at(last + 1))) break;
     std::swap(before, next);
   }
   return last;
 }
 
-bool BlockStep::is_in_step(std::uint32_t offset, ModuleSet modules) {
-  return check_step(detector_, evidence_of(offset), checked_by_).good == modules;
+// Each train keeps its own time and headers.
+void BlockStep::copy_proof(std::uint32_t from, std::uint32_t through,
+                           std::span<TrainStep> trains) const {
+  Briefs briefs;
+  for (std::uint32_t offset = from + 1; offset <= through; ++offset) {
+    TrainStep& train = trains[offset] = trains[from];
+    list_briefs(offset, train.good, briefs);
+    std::tie(train.triggered_at, train.time_quality) = measure_time(detector_, briefs);
+    for (auto& [module, header] : train.apart) {
+      const Offered& offered = offers_.at(module);
+      header = offered.evidence.brief(offered.place_of(offset).value()).header;
+    }
+  }
 }
 
 // Of like findings in a row, the first and the last say it all.

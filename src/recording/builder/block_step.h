@@ -26,9 +26,9 @@ struct TrainStep {
 
 // Puts each train of a block to the check of step_check.h.
 //
-// The full proof is spared only between two trains for which it has found every module in step,
-// with no doubt on any. From the one to the other each module's counter must rise as the others'
-// do, and its clock must show even intervals that agree with theirs.
+// The full proof is spared only between two trains for which it has found the same modules in step,
+// with no doubt on any of those. From the one to the other each module's counter must rise as the
+// others' do, and its clock must show even intervals that agree with theirs.
 class BlockStep {
  public:
   struct Outcome {
@@ -75,7 +75,7 @@ class BlockStep {
   bool prove(std::uint32_t offset, Outcome& outcome);
   [[nodiscard]] std::uint32_t steady_through(std::uint32_t first,
                                              std::span<const TrainStep> trains) const;
-  [[nodiscard]] bool is_in_step(std::uint32_t offset, ModuleSet modules);
+  void copy_proof(std::uint32_t from, std::uint32_t through, std::span<TrainStep> trains) const;
   void tell(unsigned module, std::uint32_t offset, StepFinding::Kind kind, Outcome& outcome);
 
   const DetectorConfig& detector_;

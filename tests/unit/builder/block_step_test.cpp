@@ -96,6 +96,7 @@ TEST(BlockStep, ASlipCostsItsModuleFromThatTrainOn) {
     EXPECT_EQ(found.trains.at(offset).good.contains(2), offset < 11) << offset;
     EXPECT_EQ(found.trains.at(offset).apart.contains(2), offset >= 11) << offset;
   }
+  EXPECT_LE(found.full_proofs, 7U);
   std::vector<TrainId> told;
   for (const auto& [module, finding] : found.findings) {
     EXPECT_EQ(std::pair(module, finding.kind), std::pair(2U, StepFinding::Kind::out_of_step));
@@ -123,6 +124,9 @@ TEST(BlockStep, FindsWhatTheFullProofOfEachTrainFinds) {
       ASSERT_EQ(train.good, alone.good) << "round " << round << ", train " << offset;
       ASSERT_EQ(std::pair(train.triggered_at, train.time_quality),
                 std::pair(alone.triggered_at, alone.time_quality));
+      for (const auto& [module, header] : train.apart) {
+        ASSERT_EQ(header, modules.evidence.at(module).at(offset).header);
+      }
       apart += train.apart.size();
     }
   }
