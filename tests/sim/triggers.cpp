@@ -344,7 +344,11 @@ class Triggers {
                   to_seconds(late));
     }
     if (has_blocks() && story_ == Story::harmless && longest_delay_ == 0s) {
-      check_saved_in_time(world_, key, train.committed - jungfrau_.time_of(first.back().first));
+      // Without timestamps, a late train first waits to be told from one that was held up. That is
+      // so with single trains too (frontend/readout/hold_ups.h).
+      const Duration to_identify = options_.has_clocks ? 0s : detector_.buffer / 2;
+      check_saved_in_time(world_, key,
+                          train.committed - jungfrau_.time_of(first.back().first) - to_identify);
     }
   }
 
