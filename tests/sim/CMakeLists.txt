@@ -36,10 +36,14 @@ add_test(NAME Simulate.OutageWithAnEmptyDriveLost COMMAND simulate --machines --
 add_test(NAME Simulate.DiskFailsBelowTheFloor COMMAND simulate --machines --seeds 530172)
 add_test(NAME Simulate.CutBelowTheFloor COMMAND simulate --machines --seeds 590448)
 add_test(NAME Simulate.Sources COMMAND simulate --sources --seeds 1..200)
+add_test(NAME Simulate.Blocks COMMAND simulate --blocks --seeds 1..60)
+add_test(NAME Simulate.BlocksWithTriggers COMMAND simulate --blocks --triggers --seeds 1..100)
+add_test(NAME Simulate.BlocksWithOutages COMMAND simulate --blocks --outages --seeds 1..20)
+add_test(NAME Simulate.BlocksWithMachines COMMAND simulate --blocks --machines --seeds 1..20)
 # Under sanitizers these take minutes, so they begin first.
 set_tests_properties(Simulate.Sources Simulate.Outages Simulate.Machines Simulate.Triggers1To250
                      Simulate.Triggers251To500 Simulate.Triggers501To750 Simulate.Triggers751To1000
-                     PROPERTIES COST 1000)
+                     Simulate.Blocks Simulate.BlocksWithTriggers PROPERTIES COST 1000)
 
 # Builds the simulator with one wrong line in a copy of a production file, whose object takes the
 # place of the library's, and tests that some seed then fails with `symptom`. Further arguments go
@@ -177,3 +181,7 @@ plant_bug(summaries_of_two_tunings recording/builder/assembly.cpp
   "return summary.basis =="
   "return summary.basis.has_value() || summary.basis =="
   "has wrong spots")
+plant_bug(dropped_gap recording/builder/missing_trains.cpp
+  "all_.push_back({gap.trains,"
+  "if (gap.trains.offset == 0) all_.push_back({gap.trains,"
+  "has no frames of module" --blocks --triggers)
