@@ -36,10 +36,14 @@ add_test(NAME Simulate.OutageWithAnEmptyDriveLost COMMAND simulate --machines --
 add_test(NAME Simulate.DiskFailsBelowTheFloor COMMAND simulate --machines --seeds 530172)
 add_test(NAME Simulate.CutBelowTheFloor COMMAND simulate --machines --seeds 590448)
 add_test(NAME Simulate.Sources COMMAND simulate --sources --seeds 1..200)
+add_test(NAME Simulate.Blocks COMMAND simulate --blocks --seeds 1..60)
+add_test(NAME Simulate.BlocksWithTriggers COMMAND simulate --blocks --triggers --seeds 1..100)
+add_test(NAME Simulate.BlocksWithOutages COMMAND simulate --blocks --outages --seeds 1..20)
+add_test(NAME Simulate.BlocksWithMachines COMMAND simulate --blocks --machines --seeds 1..20)
 # Under sanitizers these take minutes, so they begin first.
 set_tests_properties(Simulate.Sources Simulate.Outages Simulate.Machines Simulate.Triggers1To250
                      Simulate.Triggers251To500 Simulate.Triggers501To750 Simulate.Triggers751To1000
-                     PROPERTIES COST 1000)
+                     Simulate.Blocks Simulate.BlocksWithTriggers PROPERTIES COST 1000)
 
 # Builds the simulator with one wrong line in a copy of a production file, whose object takes the
 # place of the library's, and tests that some seed then fails with `symptom`. Further arguments go
@@ -77,8 +81,8 @@ plant_bug(early_release recording/frontend/frontend.cpp
   "pull.offset + sent == fragment->size() ? buffer_.drop(pull.key, Reason::no_builder) : dispatcher_.on_pull(builder, *fragment,"
   "one fault cost too much")
 plant_bug(no_compare_and_swap recording/catalog/rules/verdicts.cpp
-  "if (run->has_verdict(verdict.train)"
-  "if (false"
+  "run->closed_in(verdict.train_key(run->id))"
+  "{}"
   "has a second verdict")
 plant_bug(delete_before_add recording/storage/range_repair.cpp
   "extras_can_go_ = is_settled_ && is_promised"
@@ -130,8 +134,8 @@ plant_bug(discard_past_the_end recording/storage/retention.cpp
   "return is_past_the_end(catalog, range) || run->deleted &&"
   "with no keep promise" --outages)
 plant_bug(drop_lost_trains recording/storage/retention.cpp
-  "return Fate::unlisted"
-  "return Fate::superseded"
+  "may_be_wanted ?"
+  "run.verdict_of(key.train, ledger) && run.verdict_of(key.train, ledger)->saved() && may_be_wanted ?"
   "with no keep promise" --outages)
 plant_bug(lose_on_any_nodes_word recording/control/runs/storage_word.cpp
   "<= protection.floor.any"
@@ -177,3 +181,7 @@ plant_bug(summaries_of_two_tunings recording/builder/assembly.cpp
   "return summary.basis =="
   "return summary.basis.has_value() || summary.basis =="
   "has wrong spots")
+plant_bug(dropped_gap recording/builder/missing_trains.cpp
+  "all_.push_back({gap.trains,"
+  "if (gap.trains.offset == 0) all_.push_back({gap.trains,"
+  "has no frames of module" --blocks --triggers)
