@@ -32,7 +32,7 @@ void use(const SeriesMessage& message, const Shape& shape) {
         "an image is whole, or refused");
   const PlainValues values(shape, 0, {});
   for (const SeriesImage::Channel& channel : image->channels) {
-    check(channel.chunk.size() <= max_plain_chunk_bytes(shape), "a chunk fits its piece");
+    check(channel.chunk.size() <= max_chunk_bytes(shape), "a chunk fits its piece");
     if (channel.chunk.empty()) {
       values.render(channel.pixels.span(), photons);
     } else {

@@ -57,6 +57,8 @@ std::string processing_text(const RunSettings& settings) {
 
 std::string trains_text(const Run& run) {
   const std::optional<std::uint64_t> count = train_count(run);
+  if (!count && run.settings.is_armed())
+    return fmt::format("one series, as trains from {}", raw(run.first));
   if (!count) return fmt::format("trains from {} until it is stopped", raw(run.first));
   if (*count == 0) return "no trains";
   return fmt::format("{} ({} to {}) in {}", count_text(*count, "train"), raw(run.first),

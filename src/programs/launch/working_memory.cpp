@@ -47,7 +47,8 @@ std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
   const bool has_own_host = is_alone && spans_hosts(config);
 
   std::vector<Buffers> all;
-  if (self.role == Role::frontend) {
+  // The images of a series stay in the memory that they came in.
+  if (self.role == Role::frontend && !config.detector.sends_series()) {
     // The trains that are being read out and encoded. Those of a detector with its own IDs are also
     // kept until their verdicts, or between runs for the buffer's time.
     const std::size_t slots = std::min(config.detector.slots(), config.detector.room());

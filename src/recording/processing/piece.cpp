@@ -114,9 +114,7 @@ std::size_t max_index_bytes(const Shape& shape, std::size_t trains) {
 }
 
 std::size_t max_piece_bytes(const Shape& shape, std::size_t trains) {
-  const std::size_t chunk =
-      shape.takes_constants() ? max_chunk_bytes(shape.frame_words()) : max_plain_chunk_bytes(shape);
-  return trains * shape.frames * chunk + max_index_bytes(shape, trains);
+  return trains * shape.frames * max_chunk_bytes(shape) + max_index_bytes(shape, trains);
 }
 
 std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,

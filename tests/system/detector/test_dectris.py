@@ -81,7 +81,7 @@ def test_a_series_is_stored_as_it_came_with_its_mask_and_geometry(rig, tmp_path,
     calibrated = trainline.open_run(folder).frames(1000, calibrated=True)
     assert np.array_equal(calibrated[:, 0], photons[0], equal_nan=True)
 
-    with h5py.File(min(folder.glob("RAW*EIGER00*.h5"))) as file:
+    with h5py.File(min(folder.glob("RAW*DET00*.h5"))) as file:
         assert file[DATA].id.read_direct_chunk((1, 0, 0))[1] == packed(images[0, 1], "bslz4")
     others = extra_data.RunDirectory(folder)["EIGER/DET/0CH0:xtdf", "image.data"].ndarray()
     assert np.array_equal(others, images.reshape(-1, ROWS, COLS))

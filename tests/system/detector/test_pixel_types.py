@@ -32,7 +32,9 @@ def replay_spec(rig, frames, toml="", **keys):
 
 
 def record(hall, *options):
-    number = hall.cli("run", "start", *options, "--wait").lines()[0]["run"]
+    ended = hall.cli("run", "start", *options, "--wait").lines()[-1]
+    number = ended["run"]
+    assert ended["lost"] == 0
     hall.cli("fetch", number, folder := hall.folder / f"run{number}").ok()
     hall.cli("verify", number).ok()
     return trainline.open_run(folder)

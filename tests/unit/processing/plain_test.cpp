@@ -32,7 +32,7 @@ TEST(PlainCodec, EveryTypeAndSizeComesBackAndFitsItsRoom) {
           const Shape shape = counter_shape(PixelType{type}, cols > 9 ? 3 : 1, cols, compression);
           const std::vector frame = random_bytes(shape.frame_bytes(), below);
           const Bytes chunk = encode_plain(shape, frame);
-          EXPECT_LE(chunk.size(), max_plain_chunk_bytes(shape));
+          EXPECT_LE(chunk.size(), max_chunk_bytes(shape));
           EXPECT_TRUE(std::ranges::equal(decode_plain(shape, chunk.span()), frame))
               << +type << " " << cols;
           EXPECT_TRUE(decode_plain(shape, chunk.span().first(chunk.size() / 2)).empty());

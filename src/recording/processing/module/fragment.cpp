@@ -8,6 +8,7 @@
 #include "base/crc.h"
 #include "base/fields.h"
 #include "base/tuning.h"
+#include "processing/plain/plain_codec.h"
 #include "processing/spots/frame_notes.h"
 
 namespace trainline {
@@ -173,10 +174,10 @@ IncomingFragment::Progress IncomingFragment::add(const Bytes& bytes) {
 
 bool IncomingFragment::fits(const FragmentSummary& summary) const {
   const auto is_as_labelled = [&](const TrainSummary& it, std::uint32_t offset) {
-    const std::size_t words = label_.shape.as_stored(it.form).frame_words();
     return it.train == label_.train + offset * label_.step && it.module == label_.module &&
            it.frames.size() == label_.frames &&
-           it.chunk_bytes() <= label_.shape.frames * max_chunk_bytes(words);
+           it.chunk_bytes() <=
+               label_.shape.frames * max_chunk_bytes(label_.shape.as_stored(it.form));
   };
   return std::ranges::equal(summary.trains, label_.offsets, is_as_labelled) &&
          summary.piece_bytes() == size_ - summary_bytes_ && summary.index_bytes != 0 &&

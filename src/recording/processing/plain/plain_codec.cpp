@@ -39,15 +39,16 @@ std::size_t deflate_planes(std::span<std::byte> planes, std::span<std::byte> out
 
 }  // namespace
 
-// Deflate adds less: 5 bytes to each 64 KiB that it stores.
-std::size_t max_plain_chunk_bytes(const Shape& shape) {
-  return max_bslz4_bytes(shape.frame_bytes());
+// Deflate adds less than LZ4: 5 bytes to each 64 KiB that it stores.
+std::size_t max_chunk_bytes(const Shape& shape) {
+  return shape.takes_constants() ? max_chunk_bytes(shape.frame_words())
+                                 : max_bslz4_bytes(shape.frame_bytes());
 }
 
 Bytes encode_plain(const Shape& shape, std::span<const std::byte> frame) {
   check(frame.size() == shape.frame_bytes(), "a frame is whole");
   thread_local Bytes chunk;
-  const std::span room = at_least(chunk, max_plain_chunk_bytes(shape));
+  const std::span room = at_least(chunk, max_chunk_bytes(shape));
   if (shape.compression == Compression::bslz4) {
     return Bytes::copy_of(room.first(encode_bslz4(frame, bytes_of(shape.pixel), room)));
   }

@@ -10,8 +10,8 @@
 // those of any pixel type but uint16. They are stored as they come, each as one HDF5 chunk.
 namespace trainline {
 
-// No chunk of such a frame is larger, whatever its pixels.
-std::size_t max_plain_chunk_bytes(const Shape& shape);
+// No chunk of a frame of this shape is larger, be it plain or not.
+std::size_t max_chunk_bytes(const Shape& shape);
 
 // The frame may have any alignment.
 Bytes encode_plain(const Shape& shape, std::span<const std::byte> frame);
