@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <ranges>
 #include <string>
 #include <utility>
 
 #include "catalog/module_causes.h"
-#include "catalog/trigger_time.h"
 #include "control/placement/room_forecast.h"
 #include "control/runs/beam.h"
 
@@ -60,6 +60,24 @@ void heed_reports(const std::vector<const Report*>& reports, std::map<TrainId, R
 
 }  // namespace
 
+ReportEdges::ReportEdges(const HallView& view) {
+  for (const auto& [node, peer] : view.peers()) {
+    for (const TrainSpan& span : peer.report.trains) {
+      edges_.insert(edges_.end(), {span.first, span.last + 1});
+    }
+    for (const TrainId train : peer.report.frontend.lost_packets | std::views::keys) {
+      edges_.insert(edges_.end(), {train, train + 1});
+    }
+    for (const auto& [train, detail] : peer.report.frontend.details) edges_.push_back(train);
+  }
+  std::ranges::sort(edges_);
+}
+
+bool ReportEdges::part(TrainId earlier, TrainId later) const {
+  const auto next = std::ranges::upper_bound(edges_, earlier);
+  return next != edges_.end() && *next <= later;
+}
+
 // A control node that hears no front-end either is more likely to be the one that is cut off.
 void Orphans::watch_storage() {
   const auto serving = std::ranges::count_if(view_.up(Role::storage), [&](NodeId node) {
@@ -101,26 +119,38 @@ std::vector<Orphan> Orphans::find(const Run& run) const {
   }
   const Reason unreported =
       view_.up(Role::frontend).empty() ? Reason::frontend_silent : Reason::not_read_out;
-  std::map<TrainId, Reason> orphans;
-  const std::size_t most = std::max(kMostOrphans, kMostCells * run.settings.cell_trains());
-  for (auto train = run.first_open(run.undecided, newest); train && orphans.size() < most;
-       train = run.first_open(*train + run.step(), newest)) {
-    const bool in_the_dark = beat.trigger_of(*train) < now - longest_uptime;
-    orphans.emplace_hint(orphans.end(), *train, in_the_dark ? Reason::hall_down : unreported);
-  }
+  std::optional<TrainId> next = run.first_open(run.undecided, newest);
+  if (!next) return {};
   // Each builder in turn would wait for room for the whole patience, so the limit is applied here.
   const bool full = is_storage_full(view_, run.settings);
-  const std::map<TrainId, Reason> overdue(
-      orphans.begin(),
-      full ? orphans.upper_bound(beat.train_at(now - config_.recovery.patience)) : orphans.begin());
+  const TrainId last_overdue = full ? beat.train_at(now - config_.recovery.patience) : TrainId{};
+  const std::size_t most = std::max(kMostOrphans, kMostCells * run.settings.cell_trains());
+  const ReportEdges edges(view_);
+  std::map<TrainId, Reason> orphans;  // Only the first of those that share their fate.
+  std::vector<std::pair<TrainId, TrainId>> open;  // Each train, and that first one.
+  for (; next && open.size() < most; next = run.first_open(*next + run.step(), newest)) {
+    const bool in_the_dark = beat.trigger_of(*next) < now - longest_uptime;
+    const Orphan own{*next, in_the_dark ? Reason::hall_down : unreported};
+    const auto first = orphans.rbegin();
+    if (orphans.empty() || first->second != own.reason || edges.part(first->first, own.train) ||
+        (first->first <= last_overdue) != (own.train <= last_overdue)) {
+      orphans.emplace(own.train, own.reason);
+    }
+    open.emplace_back(own.train, orphans.rbegin()->first);
+  }
+  const std::map<TrainId, Reason> overdue(orphans.begin(), orphans.upper_bound(last_overdue));
   heed_reports(reports, orphans);
   for (const auto& [train, reason] : overdue) {
     orphans[train] = reason == Reason::hall_down ? reason : Reason::storage_full;
   }
 
+  const bool fills_up = !view_.full_storage().empty() &&
+                        view_.up(Role::storage).size() == config_.hall.storage;
   std::vector<Orphan> found;
-  found.reserve(orphans.size());
-  for (const auto& [train, reason] : orphans) {
+  for (const auto& [train, first] : open) {
+    const auto fate = orphans.find(first);
+    if (fate == orphans.end()) continue;
+    const Reason reason = fate->second;
     Orphan& orphan = found.emplace_back(Orphan{train, reason});
     // A buffer that overflowed because there was nowhere to send its trains is not overload.
     if (reason == Reason::overload && beat.trigger_of(train) <= storage_out_at_) {
@@ -130,8 +160,7 @@ std::vector<Orphan> Orphans::find(const Run& run) const {
     if (full && (reason == Reason::overload || reason == Reason::no_storage ||
                  reason == Reason::no_builder)) {
       orphan.reason = Reason::storage_full;
-    } else if (reason == Reason::no_storage && !view_.full_storage().empty() &&
-               view_.up(Role::storage).size() == config_.hall.storage) {
+    } else if (reason == Reason::no_storage && fills_up) {
       orphan.reason = Reason::storage_full;
     }
   }
@@ -163,8 +192,7 @@ void Orphans::explain_partial(const Run& run, TrainId orphan, Verdict& verdict) 
   verdict.detail = causes.detail();
 }
 
-void Orphans::explain_lost(const Run& run, Verdict& lost) const {
-  estimate_time(run, lost);
+void Orphans::explain_lost(Verdict& lost) const {
   std::map<unsigned, Reason> reasons;
   for (const NodeId node : view_.up(Role::frontend)) {
     const Report& report = view_.peer(node).report;

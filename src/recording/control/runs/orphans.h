@@ -13,6 +13,17 @@ struct Orphan {
   Reason reason{};
 };
 
+// The IDs at which some node's report begins to say something else. Trains between two of them
+// share their fate, so that is worked out once, however many they are.
+class ReportEdges {
+ public:
+  explicit ReportEdges(const HallView& view);
+  [[nodiscard]] bool part(TrainId earlier, TrainId later) const;
+
+ private:
+  std::vector<TrainId> edges_;  // In order.
+};
+
 // Finds a run's orphans in the nodes' reports, and says what became of their modules. What storage
 // has of them is the Sweeper's business.
 class Orphans {
@@ -23,9 +34,9 @@ class Orphans {
   void watch_storage();
   // Oldest first.
   [[nodiscard]] std::vector<Orphan> find(const Run& run) const;
-  // These two complete a verdict with what the front-ends say.
+  // These two complete a verdict with what the front-ends say. `lost` is of a single train.
   void explain_partial(const Run& run, TrainId orphan, Verdict& verdict) const;
-  void explain_lost(const Run& run, Verdict& lost) const;
+  void explain_lost(Verdict& lost) const;
 
  private:
   [[nodiscard]] Reason why_missing(const Run& run, TrainId train, NodeId frontend) const;

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "catalog/tracks.h"
+#include "catalog/trigger_time.h"
 #include "control/log/quorum.h"
 #include "control/runs/lost_blocks.h"
 #include "control/runs/storage_word.h"
@@ -231,19 +232,17 @@ void Sweeper::decide(const Survey& survey, const std::vector<Orphan>& orphans) {
   std::vector<std::pair<TrainId, Verdict>> adopted;  // By the orphan for which it is the best.
   std::vector<Verdict> lost;
   std::set<TrainId> settled;
+  const ReportEdges edges(view_);
   for (std::span<const Orphan> rest = orphans; !rest.empty();) {
     const std::span<const Orphan> alike = rest.first(count_alike(*run, survey, rest));
     rest = rest.subspan(alike.size());
     const std::optional<Verdict> verdict = decide(*run, survey, heard, alike.front());
     if (!verdict) continue;
-    if (verdict->saved()) adopted.emplace_back(alike.front().train, *verdict);
-    for (const Orphan& orphan : alike) {
-      settled.insert(settled.end(), orphan.train);
-      if (verdict->saved()) continue;
-      Verdict own = *verdict;
-      own.train = orphan.train;
-      if (!is_track(run->id)) orphans_.explain_lost(*run, own);
-      add_lost(*run, std::move(own), lost);
+    for (const Orphan& orphan : alike) settled.insert(settled.end(), orphan.train);
+    if (verdict->saved()) {
+      adopted.emplace_back(alike.front().train, *verdict);
+    } else {
+      lose(*run, *verdict, alike, edges, lost);
     }
   }
 
@@ -265,6 +264,23 @@ void Sweeper::decide(const Survey& survey, const std::vector<Orphan>& orphans) {
   });
   gate_.screen(commands);
   keeper_.propose(std::move(commands));
+}
+
+void Sweeper::lose(const Run& run, const Verdict& loss, std::span<const Orphan> alike,
+                   const ReportEdges& edges, std::vector<Verdict>& verdicts) const {
+  if (is_track(run.id)) return verdicts.push_back(loss);
+  std::optional<Verdict> explained;
+  for (const Orphan& orphan : alike) {
+    if (!explained || edges.part(explained->train, orphan.train)) {
+      explained = loss;
+      explained->train = orphan.train;
+      orphans_.explain_lost(*explained);
+    }
+    Verdict own = *explained;
+    own.train = orphan.train;
+    estimate_time(run, own);
+    add_lost(run, std::move(own), verdicts);
+  }
 }
 
 std::size_t Sweeper::count_alike(const Run& run, const Survey& survey,

@@ -72,6 +72,8 @@ class Sweeper {
   // The attempt to adopt, or the train's loss without what the front-ends say of it.
   [[nodiscard]] std::optional<Verdict> decide(const Run& run, const Survey& survey,
                                               StorageSet heard, const Orphan& orphan);
+  void lose(const Run& run, const Verdict& loss, std::span<const Orphan> alike,
+            const ReportEdges& edges, std::vector<Verdict>& verdicts) const;
   [[nodiscard]] bool may_adopt(const Run& run, const Verdict& verdict, TrainId orphan,
                                const std::set<TrainId>& settled) const;
   [[nodiscard]] bool awaits_any_of(StorageSet late, TrainKey train) const;
