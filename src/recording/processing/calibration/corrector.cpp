@@ -266,11 +266,13 @@ class FrameCorrection {
   FrameSums sums_;
 };
 
+std::int16_t narrow_lit_above(const Corrector::Plan& plan) {
+  return static_cast<std::int16_t>(std::min(plan.lit_above, kLargest));
+}
+
 // Nothing if the frame has values that need more than 16 bits.
-std::optional<FrameSums> sum_light_of_frame(const Task& task) {
+std::optional<FrameSums> sums_from(const Light& light, const Task& task) {
   const Corrector::Plan& plan = task.plan;
-  const auto lit_above = static_cast<std::int16_t>(std::min(plan.lit_above, kLargest));
-  const Light light = sum_light(task.path, task.frame, plan.unit_gains, lit_above);
   if (light.extreme) return std::nullopt;
   FrameSums sums{.lit = static_cast<std::uint32_t>(light.lit), .adu = light.adu};
   const std::uint16_t ceiling = ceiling_for(plan.conversion.ceiling_adu, light.highest);
@@ -282,7 +284,7 @@ std::optional<FrameSums> sum_light_of_frame(const Task& task) {
     const Region& region = plan.regions[index];
     for (std::size_t row = region.row; row < region.row + region.rows; ++row) {
       const Stretch stretch = task.frame.part(row * plan.shape.cols + region.col, region.cols);
-      sums.regions[index] += sum_light(task.path, stretch, lit_above).adu;
+      sums.regions[index] += sum_light(task.path, stretch, narrow_lit_above(plan)).adu;
     }
   }
   return sums;
@@ -318,7 +320,7 @@ Corrector::Corrector(const Shape& shape, unsigned module, Bytes constants, Proce
   if (plan_.stage_maps && old_thresholds == OldThresholds::checked) {
     unsound_cells_ = cells_with_baseless_thresholds(*plan_.stage_maps);
   }
-  if (!plan_.stage_maps && stored != Processing::photons && !plan_.common_mode) {
+  if (needs_only_light()) {
     plan_.unit_gains = unit_gains_in(pixel_maps_in(shape, plan_.constants).gain);
   }
   const std::span gain = pixel_maps_in(shape, plan_.constants).gain;
@@ -358,7 +360,7 @@ std::vector<FrameSums> Corrector::correct_together(std::span<const RawFrame> fra
   std::vector<StageFrame> by_stage;
   std::vector<std::size_t> places;  // Of those.
   for (std::size_t i = 0; i < frames.size(); ++i) {
-    const auto& [words, position, cell, mode, corrected, photons] = frames[i];
+    const auto& [words, position, cell, mode, corrected, photons, light] = frames[i];
     check(words.size() == shape.frame_bytes() && position < shape.frames &&
               (corrected.empty() || corrected.size() == pixels) &&
               (photons.empty() || photons.size() == pixels),
@@ -371,7 +373,7 @@ std::vector<FrameSums> Corrector::correct_together(std::span<const RawFrame> fra
       by_stage.push_back({words, cell.value_or(position), mode, {corrected, photons}});
       places.push_back(i);
     } else {
-      sums[i] = correct_with_bad_cells(words, position, corrected, photons);
+      sums[i] = correct_with_bad_cells(frames[i]);
     }
   }
   const std::vector<FrameSums> found = correct_by_stage(plan_, path_, by_stage);
@@ -379,13 +381,39 @@ std::vector<FrameSums> Corrector::correct_together(std::span<const RawFrame> fra
   return sums;
 }
 
-FrameSums Corrector::correct_with_bad_cells(std::span<const std::byte> frame, unsigned position,
-                                            std::span<std::int16_t> corrected,
-                                            std::span<std::uint16_t> photons) const {
+bool Corrector::needs_only_light() const {
+  return !plan_.stage_maps && plan_.stored != Processing::photons && !plan_.common_mode;
+}
+
+bool Corrector::goes_by_light(unsigned position) const {
+  return needs_only_light() && bad_cells_in(plan_.shape, plan_.constants, position).empty();
+}
+
+Stretch Corrector::stretch_of(std::span<const std::byte> frame, unsigned position) const {
+  const std::size_t pixels = plan_.shape.frame_pixels();
+  return {frame.data(), offsets_in(plan_.shape, plan_.constants).data() + position * pixels,
+          pixel_maps_in(plan_.shape, plan_.constants).gain.data(), pixels};
+}
+
+Light Corrector::light_in(std::span<const std::byte> frame, unsigned position, std::size_t first,
+                          std::size_t count) const {
+  const Stretch all = stretch_of(frame, position);
+  // The words of a further plane are no pixels.
+  const Stretch tile = all.part(first, std::min(count, all.count - std::min(first, all.count)));
+  if (tile.count == 0) return {};
+  std::span unit_gains(plan_.unit_gains);
+  if (!unit_gains.empty()) {
+    unit_gains = unit_gains.subspan(first / kWordPixels, tile.count / kWordPixels);
+  }
+  return sum_light(path_, tile, unit_gains, narrow_lit_above(plan_));
+}
+
+FrameSums Corrector::correct_with_bad_cells(const RawFrame& given) const {
+  const auto& [frame, position, cell, mode, corrected, photons, light] = given;
   const Shape& shape = plan_.shape;
   const std::size_t pixels = shape.frame_pixels();
   const std::span<const std::uint32_t> bad_cells = bad_cells_in(shape, plan_.constants, position);
-  if (bad_cells.empty()) return correct_one_stage(frame, position, corrected, photons);
+  if (bad_cells.empty()) return correct_one_stage(given);
 
   // In a copy of the frame, the bad cells read as dark.
   thread_local std::vector<std::uint16_t> mended;
@@ -394,7 +422,7 @@ FrameSums Corrector::correct_with_bad_cells(std::span<const std::byte> frame, un
   const std::span<const std::uint16_t> offsets = offsets_in(shape, plan_.constants);
   for (const std::uint32_t at : bad_cells) mended[at % pixels] = offsets[at];
   const FrameSums sums =
-      correct_one_stage(std::as_bytes(std::span(mended)), position, corrected, photons);
+      correct_one_stage({std::as_bytes(std::span(mended)), position, cell, mode, corrected, photons});
   for (const std::uint32_t at : bad_cells) {
     if (!corrected.empty()) corrected[at % pixels] = kMaskedPixel;
     if (!photons.empty()) photons[at % pixels] = kUnknownCount;
@@ -448,9 +476,8 @@ void Corrector::render(std::span<const std::byte> frame, unsigned position, std:
   }
 }
 
-FrameSums Corrector::correct_one_stage(std::span<const std::byte> frame, unsigned position,
-                                       std::span<std::int16_t> corrected,
-                                       std::span<std::uint16_t> photons) const {
+FrameSums Corrector::correct_one_stage(const RawFrame& given) const {
+  const auto& [frame, position, cell, mode, corrected, photons, light] = given;
   const Shape& shape = plan_.shape;
   const std::size_t pixels = shape.frame_pixels();
   thread_local Bytes stripe;
@@ -459,14 +486,13 @@ FrameSums Corrector::correct_one_stage(std::span<const std::byte> frame, unsigne
   }
   const Task task{plan_,
                   path_,
-                  {frame.data(), offsets_in(shape, plan_.constants).data() + position * pixels,
-                   pixel_maps_in(shape, plan_.constants).gain.data(), pixels},
+                  stretch_of(frame, position),
                   reinterpret_cast<std::int16_t*>(stripe.data()),
                   corrected.empty() ? nullptr : corrected.data(),
                   photons.empty() ? nullptr : photons.data()};
-  if (corrected.empty() && photons.empty() && plan_.stored != Processing::photons &&
-      !plan_.common_mode) {
-    if (const auto sums = sum_light_of_frame(task)) return *sums;
+  if (corrected.empty() && photons.empty() && needs_only_light()) {
+    const Light all = light ? *light : light_in(frame, position, 0, pixels);
+    if (const auto sums = sums_from(all, task)) return *sums;
   }
   const FrameSums sums = path_ == SimdPath::avx512 ? correct_with_avx512(task)
                          : path_ == SimdPath::avx2 ? correct_with_avx2(task)

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/simd.h"
 #include "base/tuning.h"
+#include "processing/calibration/light_sums.h"
 #include "processing/calibration/stage_maps.h"
 
 namespace trainline {
@@ -35,6 +36,7 @@ struct RawFrame {
   GainMode mode;
   std::span<std::int16_t> corrected;
   std::span<std::uint16_t> photons;
+  std::optional<Light> light;  // Of all its tiles, if the caller has that. See Corrector::light_in.
 };
 
 // Of thresholds that an earlier release measured. Its own runs take them as they are.
@@ -60,6 +62,12 @@ class Corrector {
   // The same for each frame. Frames that need the same constants take each tile in turn, so that
   // the constants come from memory only once. Eight frames get nearly all of that gain.
   [[nodiscard]] std::vector<FrameSums> correct_together(std::span<const RawFrame> frames) const;
+  // Whether frames at this position need no more than their light, unless they have outputs. A caller
+  // that passes over the pixels anyway can then add that up, and spare them a second pass.
+  [[nodiscard]] bool goes_by_light(unsigned position) const;
+  // `first` is a multiple of kWordPixels.
+  [[nodiscard]] Light light_in(std::span<const std::byte> frame, unsigned position,
+                               std::size_t first, std::size_t count) const;
   // The raw frame in photons, neither rounded nor freed of common mode. NaN marks a pixel that is
   // bad or saturated.
   void render(std::span<const std::byte> frame, unsigned position, std::span<float> out,
@@ -91,13 +99,10 @@ class Corrector {
   [[nodiscard]] const Plan& plan() const { return plan_; }
 
  private:
-  [[nodiscard]] FrameSums correct_with_bad_cells(std::span<const std::byte> frame,
-                                                 unsigned position,
-                                                 std::span<std::int16_t> corrected,
-                                                 std::span<std::uint16_t> photons) const;
-  [[nodiscard]] FrameSums correct_one_stage(std::span<const std::byte> frame, unsigned position,
-                                            std::span<std::int16_t> corrected,
-                                            std::span<std::uint16_t> photons) const;
+  [[nodiscard]] bool needs_only_light() const;
+  [[nodiscard]] Stretch stretch_of(std::span<const std::byte> frame, unsigned position) const;
+  [[nodiscard]] FrameSums correct_with_bad_cells(const RawFrame& frame) const;
+  [[nodiscard]] FrameSums correct_one_stage(const RawFrame& frame) const;
 
   Plan plan_;
   std::vector<std::uint32_t> bad_pixels_;  // Of constants without stage maps.

@@ -131,8 +131,6 @@ struct WideSums {
   return i;
 }
 
-constexpr std::size_t kWordPixels = 32;  // In a word of unit gains.
-
 // These two take whole words.
 
 [[TRAINLINE_AVX2]] void sum_light_with_avx2(const Stretch& in, const std::uint32_t* unit_gains,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -26,13 +27,22 @@ struct Light {
   std::uint64_t adu = 0;      // In the lit pixels.
   std::uint16_t highest = 0;  // Raw value.
   bool extreme = false;       // A value may not fit 16 signed bits. The sums are then wrong.
+
+  void add(const Light& other) {
+    lit += other.lit;
+    adu += other.adu;
+    highest = std::max(highest, other.highest);
+    extreme |= other.extreme;
+  }
 };
 
 // Measures pixels without keeping their corrected values or subtracting common mode, which is all
 // that a default run needs. `above` is not negative.
 Light sum_light(SimdPath path, const Stretch& stretch, std::int16_t above);
 
-// A bit for each pixel of each whole 32, set if its gain is 1 and clear if that is 0. Empty if
+inline constexpr std::size_t kWordPixels = 32;  // In a word of unit gains.
+
+// A bit for each pixel of each whole word, set if its gain is 1 and clear if that is 0. Empty if
 // there are other gains. Gains are twice the size of a frame, so this saves most of `sum_light`'s
 // time.
 std::vector<std::uint32_t> unit_gains_in(std::span<const float> gains);

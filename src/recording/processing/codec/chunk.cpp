@@ -57,7 +57,7 @@ class FrameEncoding {
  public:
   FrameEncoding(const Kernels& kernels, std::span<const std::byte> frame,
                 std::span<const std::uint16_t> offsets, std::size_t turn, Planner& low_planner,
-                Planner& high_planner)
+                Planner& high_planner, const ChunkEncoder::OnTile& on_tile)
       : kernels_(kernels),
         frame_(frame),
         offsets_(offsets),
@@ -65,6 +65,7 @@ class FrameEncoding {
         turn_(turn),
         low_planner_(low_planner),
         high_planner_(high_planner),
+        on_tile_(on_tile),
         planes_(scratch_planes(frame.size())),
         splitter_(kernels, frame, offsets, planes_) {}
 
@@ -120,6 +121,7 @@ class FrameEncoding {
         splitter_.prefetch_pixel(first + kSegmentBytes + next_sample[stretch++]);
       }
       const Plane tile = splitter_.split_tile(low.reads_later());
+      if (on_tile_) on_tile_(first + done, tile.size());
       low.put(tile, splitter_.ahead(Tile::kMostPixels));
       done += tile.size();
     }
@@ -149,6 +151,7 @@ class FrameEncoding {
   std::span<const std::uint16_t> offsets_;
   std::size_t pixels_, turn_;
   Planner &low_planner_, &high_planner_;
+  const ChunkEncoder::OnTile& on_tile_;
   std::uint8_t* planes_;
   FrameSplitter splitter_;
 };
@@ -165,14 +168,14 @@ std::size_t ChunkEncoder::slack_bytes(std::size_t pixels) {
 }
 
 std::size_t ChunkEncoder::encode(std::span<const std::byte> frame,
-                                 std::span<const std::uint16_t> offsets, std::span<std::byte> out) {
+                                 std::span<const std::uint16_t> offsets, std::span<std::byte> out, const OnTile& on_tile) {
   const std::size_t pixels = frame.size() / 2;
   check(pixels > 0 && (offsets.empty() || offsets.size() == pixels), "each pixel has an offset");
   check(out.size() >= max_chunk_bytes(pixels) + slack_bytes(pixels), "a chunk has room");
   auto* const begin = reinterpret_cast<std::uint8_t*>(out.data());
   BitWriter stream{begin};
   stream.put(kZlibHeader);
-  FrameEncoding(*kernels_, frame, offsets, frames_++, low_planner_, high_planner_).write(stream);
+  FrameEncoding(*kernels_, frame, offsets, frames_++, low_planner_, high_planner_, on_tile).write(stream);
   return stream.next - begin;
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 
 #include "base/simd.h"
@@ -26,10 +27,13 @@ class ChunkEncoder {
   // How far past max_chunk_bytes `encode` may scribble.
   static std::size_t slack_bytes(std::size_t pixels);
 
+  // Is called for each tile in turn, while its pixels and offsets are in L1 cache.
+  using OnTile = std::function<void(std::size_t first, std::size_t count)>;
+
   // Stores (frame - offsets) mod 65536, or the frame itself if `offsets` is empty. The frame may
   // have any alignment. Returns the chunk's size.
   std::size_t encode(std::span<const std::byte> frame, std::span<const std::uint16_t> offsets,
-                     std::span<std::byte> out);
+                     std::span<std::byte> out, const OnTile& on_tile = {});
 
  private:
   const Kernels* kernels_;
