@@ -1,6 +1,9 @@
 #include "files/folders/export_file.h"
 
 #include <algorithm>
+#include <optional>
+#include <utility>
+#include <vector>
 
 #include "files/hdf5.h"
 #include "files/layout/exdf.h"
@@ -24,9 +27,15 @@ void write_padded(PartFile& file, std::uint64_t offset, std::span<const std::byt
   file.disk().write(offset, {&pages, 1});
 }
 
+// Where a module's offsets lie.
+struct OffsetsPlace {
+  std::uint64_t begin = 0;
+  std::uint64_t step = 0;  // From one frame position to the next.
+};
+
 // One chunk for each frame position of each module.
-Hdf5Overlay describe_offsets(const Shape& shape, RunId dark_run, std::uint64_t module_stride,
-                             std::uint64_t end) {
+Hdf5Overlay describe_offsets(const Shape& shape, RunId dark_run,
+                             std::span<const OffsetsPlace> places, std::uint64_t end) {
   const auto lock = hdf5::lock();
   OverlayFile file(end);
   hdf5::set_attribute(file.root(), "dark_run", raw(dark_run));
@@ -39,8 +48,7 @@ Hdf5Overlay describe_offsets(const Shape& shape, RunId dark_run, std::uint64_t m
   for (hsize_t module = 0; module < shape.modules; ++module) {
     for (hsize_t frame = 0; frame < shape.frames; ++frame) {
       const hsize_t corner[] = {module, frame, 0, 0, 0};
-      file.adopt_chunk(offsets, corner,
-                       kLogStart + module * module_stride + frame * shape.frame_bytes(),
+      file.adopt_chunk(offsets, corner, places[module].begin + frame * places[module].step,
                        shape.frame_bytes());
     }
   }
@@ -102,14 +110,23 @@ fs::path ExportFile::finish(const FrameMarks* marks) {
 fs::path export_offsets(const fs::path& folder, const Shape& shape, RunId dark_run,
                         const std::function<Bytes(unsigned module)>& constants_of) {
   PartFile file(folder / "calibration" / "offset.h5");
-  const std::uint64_t stride = page_ceil(shape.fragment_bytes());
+  std::uint64_t end = kLogStart;
+  const auto append = [&](std::span<const std::byte> bytes) {
+    write_padded(file, end, bytes);
+    return std::exchange(end, end + page_ceil(bytes.size()));
+  };
+  std::vector<OffsetsPlace> places;
+  std::optional<std::uint64_t> zeros;  // One frame of them stands for all.
   for (unsigned module = 0; module < shape.modules; ++module) {
-    const Bytes constants = constants_of(module);
-    write_padded(file, kLogStart + module * stride, std::as_bytes(offsets_in(shape, constants)));
+    if (const Bytes constants = constants_of(module); !constants.empty()) {
+      places.push_back({append(std::as_bytes(offsets_in(shape, constants))), shape.frame_bytes()});
+      continue;
+    }
+    if (!zeros) zeros = append(std::vector<std::byte>(shape.frame_bytes()));
+    places.push_back({*zeros, 0});
   }
 
-  const std::uint64_t end = kLogStart + shape.modules * stride;
-  const Hdf5Overlay overlay = describe_offsets(shape, dark_run, stride, end);
+  const Hdf5Overlay overlay = describe_offsets(shape, dark_run, places, end);
   write_padded(file, end, overlay.metadata);
   write_padded(file, 0, overlay.superblock);
   return file.finish();

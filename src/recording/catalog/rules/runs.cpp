@@ -11,6 +11,7 @@ namespace trainline {
 
 namespace {
 
+constexpr std::uint32_t kMostTrainsInRange = 64 * kMostBlockTrains;
 constexpr std::size_t kMostRemembered = 1024;  // Deleted requests, and withdrawn ones.
 
 void remember(std::vector<std::uint64_t>& requests, std::uint64_t request) {
@@ -31,11 +32,13 @@ bool can_have_its_tracks(const StartRun& start, RunId id) {
 }  // namespace
 
 bool is_usable(const RunSettings& settings) {
-  return settings.trains_per_file > 0 && settings.trains_per_file <= kMostTrainsPerFile &&
-         settings.beat.period > 0ns && settings.beat.step > 0 && settings.builders > 0 &&
-         settings.shape.modules > 0 && settings.shape.modules <= ModuleSet::kCapacity &&
-         settings.storage > 0 && settings.storage <= StorageSet::kCapacity &&
-         settings.processing <= Processing::photons &&
+  return settings.trains_per_file > 0 && settings.block_trains <= kMostBlockTrains &&
+         settings.trains_per_file % settings.cell_trains() == 0 &&
+         settings.cells_per_file() <= kMostTrainsPerFile &&
+         settings.trains_per_file <= kMostTrainsInRange && settings.beat.period > 0ns &&
+         settings.beat.step > 0 && settings.builders > 0 && settings.shape.modules > 0 &&
+         settings.shape.modules <= ModuleSet::kCapacity && settings.storage > 0 &&
+         settings.storage <= StorageSet::kCapacity && settings.processing <= Processing::photons &&
          settings.ledger_format >= kOldestCatalogFormat &&
          settings.ledger_format <= kCatalogFormat && settings.keep <= Keep::spots &&
          settings.audited_per_million <= (settings.keep == Keep::all ? 0 : kMillion) &&
@@ -73,12 +76,13 @@ bool Catalog::execute(const StartRun& command) {
        dark_to_await(*this, settings.shape, true, settings.processing, settings.keep) != nullptr)) {
     return false;
   }
-  if (settings.has_own_ids()) {
+  if (settings.has_own_ids() && !command.is_queued) {
     execute(FollowIds{newest_tuning().revision, command.first, command.first, command.horizon});
   }
   forget_tunings_beyond(command.horizon);
   state_.newest_run = std::max(state_.newest_run, command.above);
-  const Run& run = add_run(command.request, settings, command.first, command.last);
+  Run& run = add_run(command.request, settings, command.first, command.last);
+  run.was_queued = command.is_queued;
   for (const RunId id : track_ids(run)) {
     state_.runs[id] = make_track(run, track_index(id), command.sources[track_index(id)]);
   }
@@ -148,6 +152,7 @@ bool Catalog::execute(const DeleteRun& command) {
   run->verdicts.clear();
   run->readings.clear();
   run->exports.clear();
+  run->scan = {};
   run->placements.erase(run->placements.begin(), run->placements.find(RangeKey::kConstants));
   if (command.uid && run->has_constants()) {
     for (Run& other : state_.runs | std::views::values) {
