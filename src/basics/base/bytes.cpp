@@ -21,6 +21,14 @@ constexpr std::size_t kHugePage = 2 << 20;
 // Buffers are seldom full, and the unused end of a huge page costs as much as the rest.
 constexpr std::size_t kHugeFrom = 4 * kHugePage;
 
+std::byte* map_pages(std::size_t size, bool huge_pages) {
+  void* mapped = mmap(nullptr, size, PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (mapped == MAP_FAILED) throw std::bad_alloc();
+  if (huge_pages) madvise(mapped, size, MADV_HUGEPAGE);
+  return static_cast<std::byte*>(mapped);
+}
+
 // Free lists of mappings whose sizes are powers of two. Pages that are never touched cost nothing,
 // and the most recently freed buffer, which is the likeliest to be in cache, goes out first.
 class Recycler {
@@ -41,16 +49,10 @@ class Recycler {
         return {buffer, offered};
       }
     }
-    return {map(size), size};
+    return {map_pages(size, huge_pages_), size};
   }
 
-  [[nodiscard]] std::byte* map(std::size_t size) const {
-    void* mapped = mmap(nullptr, size, PROT_READ | PROT_WRITE,
-                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-    if (mapped == MAP_FAILED) throw std::bad_alloc();
-    if (huge_pages_) madvise(mapped, size, MADV_HUGEPAGE);
-    return static_cast<std::byte*>(mapped);
-  }
+  [[nodiscard]] bool has_huge_pages() const { return huge_pages_; }
 
   void give(std::byte* buffer, std::size_t size) {
     const std::scoped_lock lock(mutex_);
@@ -146,13 +148,17 @@ void keep_buffers_ready(std::size_t count, std::size_t size, std::size_t used, B
   if (size < kRecycleFrom) return;
   const std::size_t rounded = std::bit_ceil(size);
   Recycler& home = recycler_for(rounded, use);
-  for (std::size_t made = 0; made < count && has_memory_to_spare(); ++made) {
-    std::byte* const buffer = home.map(rounded);
+  // Full buffers waste nothing of huge pages, from which the kernel copies a quarter faster.
+  const bool are_full = used == rounded;
+  for (std::size_t left = count; left > 0 && has_memory_to_spare();) {
+    const std::size_t together = are_full ? std::clamp<std::size_t>(kHugeFrom / rounded, 1, left) : 1;
+    std::byte* const first = map_pages(together * rounded, are_full || home.has_huge_pages());
     // In short steps, because other threads cannot map memory during one.
-    for (std::size_t done = 0; done < used; done += kHugePage) {
-      madvise(buffer + done, std::min(kHugePage, used - done), MADV_POPULATE_WRITE);
+    for (std::size_t done = 0; done < together * used; done += kHugePage) {
+      madvise(first + done, std::min(kHugePage, together * used - done), MADV_POPULATE_WRITE);
     }
-    home.give_for_good(buffer, rounded);
+    for (std::size_t i = 0; i < together; ++i) home.give_for_good(first + i * rounded, rounded);
+    left -= together;
   }
 }
 

@@ -5,13 +5,13 @@
 #include <sys/wait.h>
 
 #include <array>
-#include <cstring>
 #include <fstream>
 #include <mutex>
 #include <thread>
 
 #include "base/clock_pair.h"
 #include "base/process.h"
+#include "base/stream_copy.h"
 #include "sources/packet_sorter.h"
 #include "udp/intake_process.h"
 #include "udp/udp_checks.h"
@@ -241,10 +241,7 @@ class UdpSource final : public Source {
       const PacketSorter::Frame& frame = train.frames[position];
       std::optional<Slot> slot = intake_->take_slot();
       if (!slot) return intake_->skip_train(train.id);
-      for (std::size_t at = 0; at < frame_bytes; at += jungfrau::kPixelBytes) {
-        std::memcpy(slot->bytes.data() + at, frame.packets[at / jungfrau::kPixelBytes],
-                    std::min(jungfrau::kPixelBytes, frame_bytes - at));
-      }
+      stream_gather(frame.packets, jungfrau::kPixelBytes, slot->bytes.first(frame_bytes));
       if (!log_->holds(starts_.front().second)) {
         intake_->give_back(*slot);
         return intake_->skip_train(train.id);

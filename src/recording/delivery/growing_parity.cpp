@@ -7,6 +7,11 @@
 #include "processing/parity/parity.h"
 
 namespace trainline {
+namespace {
+
+constexpr std::size_t kSummedInCache = 64 << 10;
+
+}  // namespace
 
 void GrowingParity::Step::make() {
   const std::size_t from = rows.front().made;
@@ -16,9 +21,12 @@ void GrowingParity::Step::make() {
     indexes.push_back(row.index);
     buffers.push_back(row.buffer);
   }
-  make_parity_stretch(pieces, indexes, buffers, from, end);
+  for (std::size_t at = from; at < end; at += kSummedInCache) {
+    const std::size_t size = std::min(kSummedInCache, end - at);
+    make_parity_stretch(pieces, indexes, buffers, at, at + size);
+    for (Row& row : rows) row.crc = crc32c(row.buffer.span().subspan(at, size), row.crc);
+  }
   for (Row& row : rows) {
-    row.crc = crc32c(row.buffer.slice(from, end - from).span(), row.crc);
     row.made = end;
     row.whole = is_last;
   }

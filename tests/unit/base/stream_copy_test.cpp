@@ -23,5 +23,20 @@ TEST(StreamCopy, ItWritesExactlyItsBytesAtAnyAlignment) {
   }
 }
 
+TEST(StreamCopy, ItGathersPartsInOrderAndOfTheLastOnlyWhatFits) {
+  std::vector<std::byte> from(600);
+  for (std::size_t i = 0; i < from.size(); ++i) from[i] = static_cast<std::byte>(i % 251 + 1);
+  const std::vector<const std::byte*> parts{&from[400], &from[3], &from[200]};
+  std::vector<std::byte> all;
+  for (const std::byte* part : parts) all.insert(all.end(), part, part + 200);
+  for (std::size_t size = 0; size <= all.size(); ++size) {
+    std::vector<std::byte> expected(700);
+    std::vector<std::byte> to(700);
+    std::copy_n(all.begin(), size, &expected[5]);
+    stream_gather(parts, 200, std::span(to).subspan(5, size));
+    ASSERT_EQ(to, expected) << size;
+  }
+}
+
 }  // namespace
 }  // namespace trainline

@@ -266,6 +266,12 @@ class FrameCorrection {
   FrameSums sums_;
 };
 
+Stretch stretch_of(const Corrector::Plan& plan, std::span<const std::byte> frame, unsigned position) {
+  const std::size_t pixels = plan.shape.frame_pixels();
+  return {frame.data(), offsets_in(plan.shape, plan.constants).data() + position * pixels,
+          pixel_maps_in(plan.shape, plan.constants).gain.data(), pixels};
+}
+
 std::int16_t narrow_lit_above(const Corrector::Plan& plan) {
   return static_cast<std::int16_t>(std::min(plan.lit_above, kLargest));
 }
@@ -389,15 +395,9 @@ bool Corrector::goes_by_light(unsigned position) const {
   return needs_only_light() && bad_cells_in(plan_.shape, plan_.constants, position).empty();
 }
 
-Stretch Corrector::stretch_of(std::span<const std::byte> frame, unsigned position) const {
-  const std::size_t pixels = plan_.shape.frame_pixels();
-  return {frame.data(), offsets_in(plan_.shape, plan_.constants).data() + position * pixels,
-          pixel_maps_in(plan_.shape, plan_.constants).gain.data(), pixels};
-}
-
 Light Corrector::light_in(std::span<const std::byte> frame, unsigned position, std::size_t first,
                           std::size_t count) const {
-  const Stretch all = stretch_of(frame, position);
+  const Stretch all = stretch_of(plan_, frame, position);
   // The words of a further plane are no pixels.
   const Stretch tile = all.part(first, std::min(count, all.count - std::min(first, all.count)));
   if (tile.count == 0) return {};
@@ -486,12 +486,12 @@ FrameSums Corrector::correct_one_stage(const RawFrame& given) const {
   }
   const Task task{plan_,
                   path_,
-                  stretch_of(frame, position),
+                  stretch_of(plan_, frame, position),
                   reinterpret_cast<std::int16_t*>(stripe.data()),
                   corrected.empty() ? nullptr : corrected.data(),
                   photons.empty() ? nullptr : photons.data()};
   if (corrected.empty() && photons.empty() && needs_only_light()) {
-    const Light all = light ? *light : light_in(frame, position, 0, pixels);
+    const Light all = light != nullptr ? *light : light_in(frame, position, 0, pixels);
     if (const auto sums = sums_from(all, task)) return *sums;
   }
   const FrameSums sums = path_ == SimdPath::avx512 ? correct_with_avx512(task)

@@ -9,10 +9,11 @@
 #include "base/bytes.h"
 #include "base/simd.h"
 #include "base/tuning.h"
-#include "processing/calibration/light_sums.h"
 #include "processing/calibration/stage_maps.h"
 
 namespace trainline {
+
+struct Light;
 
 struct FrameSums {
   std::uint32_t lit = 0;
@@ -36,7 +37,7 @@ struct RawFrame {
   GainMode mode;
   std::span<std::int16_t> corrected;
   std::span<std::uint16_t> photons;
-  std::optional<Light> light;  // Of all its tiles, if the caller has that. See Corrector::light_in.
+  const Light* light = nullptr;  // Of all its tiles, if the caller has that. See Corrector::light_in.
 };
 
 // Of thresholds that an earlier release measured. Its own runs take them as they are.
@@ -100,7 +101,6 @@ class Corrector {
 
  private:
   [[nodiscard]] bool needs_only_light() const;
-  [[nodiscard]] Stretch stretch_of(std::span<const std::byte> frame, unsigned position) const;
   [[nodiscard]] FrameSums correct_with_bad_cells(const RawFrame& frame) const;
   [[nodiscard]] FrameSums correct_one_stage(const RawFrame& frame) const;
 

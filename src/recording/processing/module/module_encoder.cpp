@@ -1,11 +1,13 @@
 #include "processing/module/module_encoder.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/crc.h"
 #include "base/fields.h"
 #include "base/stream_copy.h"
 #include "processing/calibration/constants.h"
+#include "processing/calibration/light_sums.h"
 #include "processing/calibration/stage_correction.h"
 #include "processing/codec/chunk_decoder.h"
 #include "processing/reading/calibrator.h"
@@ -121,6 +123,7 @@ class ModuleEncoder::Job {
     const bool stores_photons = recipe_.form == Processing::photons;
     const std::size_t pixels = recipe_.shape.frame_pixels();
     thread_local Bytes counts;
+    std::array<Light, kFramesTogether> lights;
     raw_.clear();
     summaries_.assign(frames.size(), {});
     for (std::size_t i = 0; i < frames.size(); ++i) {
@@ -132,7 +135,7 @@ class ModuleEncoder::Job {
         raw_.back().photons =
             room_in<std::uint16_t>(counts, frames.size() * pixels).subspan(i * pixels, pixels);
       }
-      if (!stores_photons) encode(frame, frame.words, summaries_[i]);
+      if (!stores_photons) encode_and_sum_light(frame, raw_.back(), lights.at(i), summaries_[i]);
     }
     const std::vector<FrameSums> sums =
         tools_.corrector ? tools_.corrector->correct_together(raw_) : std::vector<FrameSums>{};
@@ -186,7 +189,19 @@ class ModuleEncoder::Job {
     }
   }
 
-  void encode(const Frame& frame, std::span<const std::byte> words, FrameSummary& summary) {
+  void encode_and_sum_light(const Frame& frame, RawFrame& raw, Light& light, FrameSummary& summary) {
+    if (!encodes_ || !tools_.corrector || !raw.corrected.empty() || !raw.photons.empty() ||
+        !tools_.corrector->goes_by_light(raw.position)) {
+      return encode(frame, frame.words, summary);
+    }
+    raw.light = &light;
+    encode(frame, frame.words, summary, [&](std::size_t first, std::size_t count) {
+      light.add(tools_.corrector->light_in(raw.words, raw.position, first, count));
+    });
+  }
+
+  void encode(const Frame& frame, std::span<const std::byte> words, FrameSummary& summary,
+              const ChunkEncoder::OnTile& on_tile = {}) {
     if (!encodes_) return;
     if (frame.out != out_) end_segment(gathered_);
     out_ = frame.out;
@@ -196,7 +211,7 @@ class ModuleEncoder::Job {
     Chunk chunk{.position = frame.position, .named_cell = frame.cell, .mode = frame.mode};
     if (!recipe_.pulses.empty()) chunk.pulse = pulse_at(recipe_.pulses, frame.position);
     chunk.size = encoder_.encode(words, owner_.offsets_for(recipe_.form, chunk.row()),
-                                 segment_.subspan(gathered_));
+                                 segment_.subspan(gathered_), on_tile);
     summary.bytes = chunk.size;
     summary.crc = crc32c(segment_.subspan(gathered_, chunk.size));
     out_->chunks.push_back(chunk);
