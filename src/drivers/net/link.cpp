@@ -87,15 +87,20 @@ void Link::on_loan_offer(const LoanOffer& offer) {
 }
 
 bool Link::take_loan(std::uint64_t address, std::span<std::byte> payload) {
+  loan_timer_.note_loan(std::chrono::steady_clock::now());
   if (!borrower_ || !borrower_->take(address, payload)) return false;
   *borrowed_bytes_ += payload.size();
   return true;
 }
 
+void Link::note_grant() {
+  if (borrower_) loan_timer_.note_grant(std::chrono::steady_clock::now());
+}
+
 // TCP times round trips by the windows that fill, and messages alone fill none.
 Host::Path Link::path() {
   Host::Path path = path_of(socket_.native_handle());
-  if (borrower_) path.loaded_round_trip = path.round_trip;
+  if (borrower_) path.loaded_round_trip = std::max(path.round_trip, loan_timer_.round_trip());
   return path;
 }
 

@@ -43,6 +43,8 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
   // Whether something has just come on this link from the machine at the far end of `other`.
   [[nodiscard]] bool hears_machine_of(const Link& other);
   [[nodiscard]] std::uint64_t messages_received() const { return messages_received_; }
+  // This end has asked the peer for a payload.
+  void note_grant();
   [[nodiscard]] Host::Path path();
   void limit_window(std::size_t bytes) { clamp_window(socket_.native_handle(), bytes); }
 
@@ -74,6 +76,7 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
   bool has_offered_ = false;
   std::unique_ptr<Lender> lender_;
   std::unique_ptr<Borrower> borrower_;
+  LoanTimer loan_timer_;
   std::uint64_t messages_received_ = 0;
   std::size_t wake_at_ = 1;
   bool writing_ = false;  // A call of write() is on its way.

@@ -19,6 +19,8 @@ namespace {
 // Memory that could shrink would kill its user with SIGBUS.
 constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL;
 
+constexpr Duration kRoundTripHolds = 1s;
+
 static_assert(std::atomic<std::uint64_t>::is_always_lock_free, "two processes share it");
 
 std::string name_for(std::string_view connection) {
@@ -149,6 +151,15 @@ bool Borrower::read(std::uint64_t address, std::span<std::byte> to) const {
   // The update changes nothing, but no earlier read can be moved past it.
   return std::cmp_equal(size, to.size() + sizeof token) && token != 0 && token == token_ &&
          page.token.fetch_add(0) == token_;
+}
+
+void LoanTimer::note_grant(Instant now) { granted_ = granted_.value_or(now); }
+
+void LoanTimer::note_loan(Instant now) {
+  const std::optional<Instant> granted = std::exchange(granted_, std::nullopt);
+  if (!granted || (now - *granted < longest_ && now - longest_at_ < kRoundTripHolds)) return;
+  longest_ = now - *granted;
+  longest_at_ = now;
 }
 
 }  // namespace trainline::net

@@ -11,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/descriptor.h"
+#include "base/time.h"
 
 // One direction of one link between two processes of a machine. The sender lends each payload where
 // it lies, and the receiver copies it from there straight to its place.
@@ -68,6 +69,21 @@ class Borrower {
   const pid_t lender_;
   std::unique_ptr<LoanPage> page_;
   const std::uint64_t token_;
+};
+
+// Times the way from a grant to the loan that answers it, which is long when either end waits for a
+// core. Grants must last for that long, or a link that is short of CPU stands idle too.
+class LoanTimer {
+ public:
+  void note_grant(Instant now);
+  void note_loan(Instant now);
+  // The longest of late. Loans that answer earlier grants make most others seem short.
+  [[nodiscard]] Duration round_trip() const { return longest_; }
+
+ private:
+  std::optional<Instant> granted_;  // For the first time since the last loan.
+  Duration longest_{};
+  Instant longest_at_{};
 };
 
 }  // namespace trainline::net

@@ -38,6 +38,10 @@ constexpr Duration kTrimEvery = 30s;
 constexpr net::Inbox::Limits kFromNodes{SocketHost::kMaxMessageBytes, SocketHost::kMaxPayloadBytes};
 constexpr net::Inbox::Limits kFromClients{SocketHost::kMaxClientBytes, SocketHost::kMaxClientBytes};
 
+bool is_grant(const Message& message) {
+  return std::holds_alternative<Pull>(message) || std::holds_alternative<PiecePull>(message);
+}
+
 // Nodes send too much of these payloads to sign them.
 bool carries_frames(const Message& message) {
   return is_bulk(message) || std::holds_alternative<FramesReply>(message) ||
@@ -84,6 +88,7 @@ class SocketHost::Loop final : public net::Link::Owner {
           "a frame is within the size limits");
     const bool bulk = is_bulk(message);
     if (bulk) count_bulk(bulk_sent_, payload);
+    if (is_grant(message)) peer->second.for_bulk().note_grant();
     net::Link& link = bulk ? peer->second.for_bulk() : *peer->second.links.front();
     link.send({.message = encoded,
                .payload = std::move(payload),

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <fstream>
 #include <random>
+#include <thread>
 
 #include "may_borrow.h"
 #include "security/credentials.h"
@@ -124,6 +125,25 @@ TEST_P(SharedLinks, APausedReaderHoldsUpNothingElseAndMissesNothing) {
     ASSERT_TRUE(eventually([&] { return builder_->seen().ticks > ticks + 20; }));
   }
   expect_all(*storage_, sent);
+}
+
+// Grants are sized by it. If they ran out before the answer came, each would be smaller than the last.
+TEST_P(SharedLinks, ALenderThatWaitsForACoreShowsInTheRoundTrip) {
+  link(config_);
+  {
+    const Pause pause(*builder_);
+    storage_->on_loop([&] { storage_->host.send(kBuilder, PiecePull{}, {}); });
+    std::this_thread::sleep_for(60ms);
+  }
+  builder_->send(kStorage, PieceData{}, noise_);
+  ASSERT_TRUE(storage_->sees_messages(2));
+  // A prompt loan of an earlier grant does not hide it.
+  storage_->send(kBuilder, PiecePull{});
+  builder_->send(kStorage, PieceData{}, noise_);
+  ASSERT_TRUE(storage_->sees_messages(3));
+  Host::Path path;
+  storage_->on_loop([&] { path = storage_->host.path_from(kBuilder); });
+  EXPECT_GE(path.loaded_round_trip, 60ms);
 }
 
 TEST_P(SharedLinks, APayloadIsLetGoSoonAfterItHasArrived) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <fstream>
 #include <set>
 
 namespace trainline {
@@ -146,6 +147,39 @@ TEST_F(StoragesReceiver, GivesUpOnABuilderThatSendsNothing) {
   host.elapsed += 6s;
   receiver.on_tick();
   EXPECT_EQ(refused, kPieces);
+}
+
+// Clearing a huge page for each would leave a node that has fallen behind no time to catch up.
+TEST(BackloggedReceiver, TouchesLittleMoreMemoryThanItsSmallPiecesFill) {
+  const auto resident_bytes = [] {
+    std::size_t all = 0, resident = 0;
+    std::ifstream("/proc/self/statm") >> all >> resident;
+    return resident * Bytes::kPage;
+  };
+  constexpr unsigned kPieces = 100, kLargest = 1'100'000;
+  const Bytes bytes = Bytes::copy_of(std::string(100'000, 'x'));
+  StorageHost host;
+  PieceReceiver receiver{host, {}, kPieces * kLargest};
+  std::vector<Piece> held;
+  receiver.set_handler(Role::builder, {[](auto...) { return true; },
+                                       [&](NodeId, const PieceKey&, const auto& piece) {
+                                         held.push_back(piece.value());
+                                       }});
+  const std::size_t before = resident_bytes();
+  for (std::uint64_t train = 1; train <= kPieces; ++train) {
+    const PieceInfo info{{.train = TrainId{train}}, digest_of(bytes)};
+    receiver.on_message(builder_node(0), PieceOffer{info, kLargest, true}, {});
+    for (; !host.pulls.empty(); host.pulls.pop_front()) {
+      const auto [key, offset, size] = host.pulls.front();
+      receiver.on_message(builder_node(0), PieceData{key, offset}, bytes.slice(offset, size));
+    }
+  }
+  ASSERT_EQ(held.size(), kPieces);
+  // A sanitizer's own memory takes a part of this.
+  EXPECT_LT(resident_bytes(), before + 10 * kPieces * bytes.size());
+  EXPECT_EQ(receiver.reserved_bytes(), kPieces * kLargest);
+  held.clear();
+  EXPECT_EQ(receiver.reserved_bytes(), 0);
 }
 
 // It has memory for four pieces.

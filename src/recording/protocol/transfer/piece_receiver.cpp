@@ -23,6 +23,8 @@ constexpr Duration kEvictAfter = 700ms;
 constexpr Duration kLongWrite = 250ms;
 constexpr Duration kLagsFor = 1s;
 constexpr Duration kTellOfLagEvery = 100ms;
+// In a buffer for the largest piece, each of a backlog of these would cost a huge page's clearing.
+constexpr std::uint32_t kHalfAHugePage = 1 << 20;
 // A client's one thread takes in what all storage nodes send, so others sum its large pieces.
 constexpr std::uint32_t kWorthAnotherThread = 1U << 20U;
 
@@ -217,19 +219,21 @@ void PieceReceiver::receive(NodeId from, const PieceData& data, const Bytes& pay
 
 void PieceReceiver::admit(const Id& id, Transfer& transfer) {
   const PieceOffer& offer = transfer.offer;
-  const std::size_t size =
-      offer.max_size;  // One size, so that any freed buffer fits the next piece.
-  transfer.buffer = Bytes::allocate(size, Bytes::Use::direct_io);
+  const std::size_t size = offer.max_size;
+  // Otherwise they have one size, so that any freed buffer fits the next piece.
+  const bool is_small = offer.whole && offer.info.digest.size <= kHalfAHugePage && size > kHalfAHugePage;
+  transfer.buffer = Bytes::allocate(is_small ? offer.info.digest.size : size, Bytes::Use::direct_io);
   if (is_new(id.first, id.second)) {
     const std::size_t kind = kind_of(id.first);
     reserved_->at(kind) += size;
     const auto release = [buffer = transfer.buffer, reserved = reserved_,
-                          kind](std::byte* /*data*/) mutable {
-      reserved->at(kind) -= std::exchange(buffer, {}).size();
+                          kind, size](std::byte* /*data*/) mutable {
+      reserved->at(kind) -= size;
+      buffer = {};
     };
     const std::shared_ptr<std::byte> reservation(transfer.buffer.data(), release);
     transfer.reservation = reservation;
-    transfer.buffer = Bytes(reservation, size);
+    transfer.buffer = Bytes(reservation, transfer.buffer.size());
   }
   transfer.check = checks_.emplace(checks_.end(), host_.now() + kCheckEvery, id);
   advance(id, transfer);
