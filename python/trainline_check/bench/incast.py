@@ -46,6 +46,7 @@ class Scene:
     link_bytes_per_s: int = 125_000_000
     segments: int = 1  # That a host's network card takes at once.
     queue_kib: int = 256
+    neighbours: tuple[str, ...] = ()  # Further nodes on the receiver's host.
 
     def shaper(self, limit_kib: int) -> list[str]:
         burst_kib = max(32, 18 * self.segments)
@@ -59,6 +60,14 @@ _SCENES = {
     "builder": Scene(HallSpec(Shape(16, 8, 512, 128), 1, 2), "frontend", "builder-0", 1),
     # Sixteen builders get a train each, far faster than the port passes their pieces.
     "storage": Scene(HallSpec(Shape(2, 64, 512, 128), 16, 2, 3, 25), "builder", "storage-0", 16),
+    # The same, to four storage nodes of one host.
+    "host": Scene(
+        HallSpec(Shape(4, 32, 512, 128), 16, 4, 3, 25, hall_keys={"redundancy": False}),
+        "builder",
+        "storage-0",
+        16,
+        neighbours=("storage-1", "storage-2", "storage-3"),
+    ),
     "builder-10g": Scene(HallSpec(_WHOLE, 1, 8, 3, 1), "frontend", "builder-0", 1, _TEN_GBIT, 7),
     # Four builders send whole trains to one storage node, twice as fast as its port passes them.
     "storage-10g": Scene(
@@ -162,14 +171,16 @@ def _measure(name: str, scene: Scene, grants: bool, bursts: int, folder: Path) -
         for sender in senders:
             card = ["tc", "qdisc", "add", "dev", "eth0", "root", *scene.shaper(HOST_QUEUE_KIB)]
             subprocess.run([*network.prefix(sender), *card], check=True)
+        host_of = {node: node for node in hosts} | dict.fromkeys(scene.neighbours, scene.receiver)
+        addresses = {node: network.addresses[host] for node, host in host_of.items()}
         spec = replace(
             scene.spec,
             bright=True,
-            hosts={node: network.addresses.get(node, HOME) for node in scene.spec.nodes()},
+            hosts={node: addresses.get(node, HOME) for node in scene.spec.nodes()},
             extra_toml=f"[network]\nport_queue_kib = {scene.queue_kib if grants else 0}\n",
         )
         with closing(OwnHall(spec, folder, base_port)) as hall:
-            hall.wrappers = {node: network.prefix(node) for node in hosts}
+            hall.wrappers = {node: network.prefix(host) for node, host in host_of.items()}
             hall.start()
             timeouts = -sum(tcp_counter(hall.pids[node], "TCPTimeouts") for node in senders)
             # The first touch of new memory is slow, and is not the port's doing.

@@ -151,7 +151,8 @@ void keep_buffers_ready(std::size_t count, std::size_t size, std::size_t used, B
   // Full buffers waste nothing of huge pages, from which the kernel copies a quarter faster.
   const bool are_full = used == rounded;
   for (std::size_t left = count; left > 0 && has_memory_to_spare();) {
-    const std::size_t together = are_full ? std::clamp<std::size_t>(kHugeFrom / rounded, 1, left) : 1;
+    const std::size_t together =
+        are_full ? std::clamp<std::size_t>(kHugeFrom / rounded, 1, left) : 1;
     std::byte* const first = map_pages(together * rounded, are_full || home.has_huge_pages());
     // In short steps, because other threads cannot map memory during one.
     for (std::size_t done = 0; done < together * used; done += kHugePage) {

@@ -7,18 +7,17 @@
 #include <fstream>
 #include <iterator>
 
-#include "config/addresses.h"
 #include "config/detector_section.h"
 #include "config/file_length.h"
 #include "config/folders.h"
 #include "config/geometry_section.h"
 #include "config/hall_section.h"
+#include "config/hosts_section.h"
 #include "config/processing_section.h"
 #include "config/protection_section.h"
 #include "config/roster.h"
 #include "config/section.h"
 #include "config/sources_section.h"
-#include "config/spelling.h"
 #include "config/units.h"
 
 namespace trainline {
@@ -46,27 +45,6 @@ void check_memory(const Section& hall, const Config& config) {
        shape.fragment_bytes() * (shape.modules + parity), "one train with its parity");
   need("storage_memory_gb", config.hall.storage_memory_bytes, shape.fragment_bytes(),
        "one fragment");
-}
-
-void read_hosts(Section section, Config& config) {
-  std::vector<std::string> names;
-  for (const NodeId node : config.nodes()) names.push_back(node_name(node));
-  for (const std::string& name : section.unread_keys()) {
-    const auto node = parse_node_name(name);
-    if (!node) section.fail(name, "not a node's name" + did_you_mean(name, names));
-    const std::string host = section.text(name).value_or("");
-    if (!is_host_name(host)) {
-      section.fail(name, fmt::format(R"("{}" is not a host name or an IPv4 address)", host));
-    }
-    // Hosts may be listed for device servers before there are any devices.
-    const bool serves_devices = node->role == Role::device_server;
-    const unsigned count = serves_devices ? config.hall.device_servers : config.count(node->role);
-    if (node->index >= count) {
-      section.fail(name, fmt::format("no such node: the hall has {} {} nodes, counted from 0",
-                                     count, role_name(node->role)));
-    }
-    config.hosts[*node] = host;
-  }
 }
 
 DeviceGroup read_device_group(Section& section) {

@@ -96,9 +96,12 @@ Config sized_for(unsigned machines) {
 
 }  // namespace
 
-std::string starter_config(const std::string& data_dir, const std::vector<std::string>& hosts) {
+std::string starter_config(const std::string& data_dir, const std::vector<std::string>& hosts,
+                           NodesPerHost each) {
   Config config = sized_for(hosts.size());
-  const HallConfig& hall = config.hall;
+  HallConfig& hall = config.hall;
+  if (each.builders != 0) hall.builders = each.builders * hosts.size();
+  if (each.storage != 0) hall.storage = each.storage * hosts.size();
   const auto in_gb = [](std::uint64_t bytes) { return static_cast<double>(bytes) / 1e9; };
   std::string text =
       fmt::format(fmt::runtime(kText), fmt::arg("data_dir", in_quotes(data_dir)),
@@ -115,7 +118,13 @@ std::string starter_config(const std::string& data_dir, const std::vector<std::s
   config.devices.emplace_back();
   std::size_t turn = 0;
   for (const NodeId node : config.nodes()) {
-    text += fmt::format("{} = {}\n", node_name(node), in_quotes(hosts[turn++ % hosts.size()]));
+    const unsigned together = node.role == Role::builder   ? each.builders
+                              : node.role == Role::storage ? each.storage
+                                                           : 0;
+    if (together > 1 && node.index % together != 0) continue;
+    text += fmt::format("{}{} = {}\n", node_name(node),
+                        together > 1 ? fmt::format("-{}", node.index + together - 1) : "",
+                        in_quotes(hosts[turn++ % hosts.size()]));
   }
   return text;
 }

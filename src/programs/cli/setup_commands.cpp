@@ -16,6 +16,7 @@ namespace {
 struct InitArguments {
   std::string data_dir = "data";
   std::vector<std::string> hosts;
+  NodesPerHost each;
   bool force = false;
   bool secrets = false;
 };
@@ -52,8 +53,21 @@ Exit init(const Invocation& invocation, const InitArguments& arguments) {
     return complain(Exit::usage,
                     fmt::format(R"(--hosts: "{}" is not a host name or an IPv4 address)", host));
   }
+  const std::size_t builders = arguments.each.builders * arguments.hosts.size();
+  const std::size_t storage = arguments.each.storage * arguments.hosts.size();
+  if (builders > kMaxBuilders) {
+    return complain(Exit::usage,
+                    fmt::format("--builders-per-host makes {} builders, and a hall may have {}",
+                                builders, kMaxBuilders));
+  }
+  if (storage == 1 || storage > kMaxStorage) {
+    return complain(
+        Exit::usage,
+        fmt::format("--storage-per-host makes {} in all, and a hall needs 2 to {} storage nodes",
+                    storage, kMaxStorage));
+  }
   std::filesystem::create_directories(std::filesystem::absolute(file).parent_path());
-  replace_file(file, starter_config(arguments.data_dir, arguments.hosts));
+  replace_file(file, starter_config(arguments.data_dir, arguments.hosts, arguments.each));
 
   const Config& config = invocation.config();
   if (spans_hosts(config)) add_secrets(invocation);
@@ -95,6 +109,12 @@ const Registration kSetup([](Commands& commands) {
   command.add_option("--hosts", arguments->hosts, "Spread the full hall over these machines")
       ->delimiter(',')
       ->type_name("HOST");
+  command.add_option("--builders-per-host", arguments->each.builders, "For large servers")
+      ->check(CLI::Range(1U, kMaxBuilders))
+      ->needs("--hosts");
+  command.add_option("--storage-per-host", arguments->each.storage, "The same for storage nodes")
+      ->check(CLI::Range(1U, kMaxStorage))
+      ->needs("--hosts");
   command.add_option("--data-dir", arguments->data_dir, "Where nodes store")->type_name("DIR");
   command.add_flag("--force", arguments->force, "Replace an existing file");
   command.add_flag("--secrets", arguments->secrets, "Only make secrets, for an existing file")

@@ -9,6 +9,7 @@
 #include "base/process.h"
 #include "config/buffer_memory.h"
 #include "config/load.h"
+#include "config/port_share.h"
 #include "config/spelling.h"
 #include "launch/boot.h"
 #include "launch/lock.h"
@@ -45,7 +46,7 @@ bool run_node(const Config& config, NodeId self) {
   const LogFile log(config.node_dir(self) / "node.log");
   spdlog::info("{} starts as process {}", node_name(self), ::getpid());
   try {
-    serve_role(with_buffer_for(config, self), self);
+    serve_role(with_port_share_for(with_buffer_for(config, self), self), self);
   } catch (const std::exception& error) {
     spdlog::critical("{}", error.what());
     throw;

@@ -6,10 +6,13 @@
 #include <nlohmann/json.hpp>
 
 #include <fstream>
+#include <map>
 #include <set>
 
 #include "config/addresses.h"
 #include "config/buffer_memory.h"
+#include "config/port_share.h"
+#include "config/starter.h"
 
 namespace trainline {
 namespace {
@@ -46,6 +49,33 @@ TEST_F(Load, AnEmptyFileIsTheWholeHall) {
   EXPECT_EQ(config.hall.data_dir, folder_ / "data");
   EXPECT_EQ(config.detector.slots(), 20);
   EXPECT_EQ(listen_host(config, control_node(0)), "127.0.0.1");
+}
+
+TEST_F(Load, EachHostGetsTheBuildersAndStorageNodesThatInitIsAskedFor) {
+  const Config config =
+      load(starter_config("data", {"a", "b", "c"}, {.builders = 5, .storage = 2}));
+  std::map<std::pair<Role, std::string>, unsigned> counts;
+  for (const NodeId node : config.nodes()) ++counts[{node.role, config.hosts.at(node)}];
+  for (const char* host : {"a", "b", "c"}) {
+    EXPECT_EQ((counts[{Role::builder, host}]), 5);
+    EXPECT_EQ((counts[{Role::storage, host}]), 2);
+  }
+}
+
+TEST_F(Load, NodesOfAHostShareItsPortAsFarAsTheirSendersAreElsewhere) {
+  const auto kib = [&](const std::string& text, NodeId node) {
+    return with_port_share_for(load(text), node).network.port_queue_bytes >> 10U;
+  };
+  EXPECT_EQ(kib("", builder_node(0)), 256);
+  const std::string hosts =
+      "hall = {builders = 4, storage = 4}\n[hosts]\nfrontend-0-15 = 'a'\nbuilder-0-1 = 'b'\n"
+      "builder-2 = 'c'\nbuilder-3 = 'a'\nstorage-0-3 = 'b'\n";
+  EXPECT_EQ(kib(hosts, builder_node(0)), 64);  // Two builders, and half of four storage nodes.
+  EXPECT_EQ(kib(hosts, storage_node(3)), 64);
+  EXPECT_EQ(kib(hosts, builder_node(2)), 256);
+  EXPECT_EQ(kib(hosts, builder_node(3)), 256);
+  EXPECT_EQ(kib(hosts + "[network]\nport_queue_kib = 0", builder_node(0)), 0);
+  EXPECT_EQ(kib(hosts + "[network]\nport_queue_kib = 32", builder_node(0)), 16);
 }
 
 std::size_t room_with(Config config, double memory_gb) {
@@ -152,6 +182,11 @@ TEST_F(Load, NamesFileLineKeyAndCause) {
       {"detector.source = 'file'", "detector.source:", R"("synthetic", "replay")"},
       {"hosts.bulder-0 = 'a'", "hosts.bulder-0:", "did you mean builder-0?"},
       {"hosts.storage-8 = 'a'", "hosts.storage-8:", "no such node"},
+      {"hosts.storage-4-8 = 'a'", "hosts.storage-4-8:", "no such node"},
+      {"hosts.storage-4-2 = 'a'", "hosts.storage-4-2:", "lower number must come first"},
+      {"hosts.storage-4-x = 'a'", "hosts.storage-4-x:", "not a node's name"},
+      {"hosts = {storage-0-3 = 'a', storage-3 = 'b'}", "hosts.storage-",
+       "storage-3 is given a host twice"},
       {"hosts.storage-0 = 'a:80'", "hosts.storage-0:", "not a host name"},
       {"[devices]\nname = 'a'", "devices:", "[[devices]]"},
       {"[[devices]]\nname = 'a'\ncount = 2", "devices.name:", "{n}"},

@@ -127,7 +127,8 @@ TEST_P(SharedLinks, APausedReaderHoldsUpNothingElseAndMissesNothing) {
   expect_all(*storage_, sent);
 }
 
-// Grants are sized by it. If they ran out before the answer came, each would be smaller than the last.
+// Grants are sized by it. If they ran out before the answer came, each would be smaller than the
+// last.
 TEST_P(SharedLinks, ALenderThatWaitsForACoreShowsInTheRoundTrip) {
   link(config_);
   {

@@ -266,7 +266,8 @@ class FrameCorrection {
   FrameSums sums_;
 };
 
-Stretch stretch_of(const Corrector::Plan& plan, std::span<const std::byte> frame, unsigned position) {
+Stretch stretch_of(const Corrector::Plan& plan, std::span<const std::byte> frame,
+                   unsigned position) {
   const std::size_t pixels = plan.shape.frame_pixels();
   return {frame.data(), offsets_in(plan.shape, plan.constants).data() + position * pixels,
           pixel_maps_in(plan.shape, plan.constants).gain.data(), pixels};
@@ -421,8 +422,8 @@ FrameSums Corrector::correct_with_bad_cells(const RawFrame& given) const {
   std::memcpy(mended.data(), frame.data(), frame.size());
   const std::span<const std::uint16_t> offsets = offsets_in(shape, plan_.constants);
   for (const std::uint32_t at : bad_cells) mended[at % pixels] = offsets[at];
-  const FrameSums sums =
-      correct_one_stage({std::as_bytes(std::span(mended)), position, cell, mode, corrected, photons});
+  const FrameSums sums = correct_one_stage(
+      {std::as_bytes(std::span(mended)), position, cell, mode, corrected, photons});
   for (const std::uint32_t at : bad_cells) {
     if (!corrected.empty()) corrected[at % pixels] = kMaskedPixel;
     if (!photons.empty()) photons[at % pixels] = kUnknownCount;

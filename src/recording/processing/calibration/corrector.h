@@ -37,7 +37,8 @@ struct RawFrame {
   GainMode mode;
   std::span<std::int16_t> corrected;
   std::span<std::uint16_t> photons;
-  const Light* light = nullptr;  // Of all its tiles, if the caller has that. See Corrector::light_in.
+  const Light* light =
+      nullptr;  // Of all its tiles, if the caller has that. See Corrector::light_in.
 };
 
 // Of thresholds that an earlier release measured. Its own runs take them as they are.
@@ -63,8 +64,8 @@ class Corrector {
   // The same for each frame. Frames that need the same constants take each tile in turn, so that
   // the constants come from memory only once. Eight frames get nearly all of that gain.
   [[nodiscard]] std::vector<FrameSums> correct_together(std::span<const RawFrame> frames) const;
-  // Whether frames at this position need no more than their light, unless they have outputs. A caller
-  // that passes over the pixels anyway can then add that up, and spare them a second pass.
+  // Whether frames at this position need no more than their light, unless they have outputs. A
+  // caller that passes over the pixels anyway can then add that up, and spare them a second pass.
   [[nodiscard]] bool goes_by_light(unsigned position) const;
   // `first` is a multiple of kWordPixels.
   [[nodiscard]] Light light_in(std::span<const std::byte> frame, unsigned position,

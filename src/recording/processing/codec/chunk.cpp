@@ -168,14 +168,16 @@ std::size_t ChunkEncoder::slack_bytes(std::size_t pixels) {
 }
 
 std::size_t ChunkEncoder::encode(std::span<const std::byte> frame,
-                                 std::span<const std::uint16_t> offsets, std::span<std::byte> out, const OnTile& on_tile) {
+                                 std::span<const std::uint16_t> offsets, std::span<std::byte> out,
+                                 const OnTile& on_tile) {
   const std::size_t pixels = frame.size() / 2;
   check(pixels > 0 && (offsets.empty() || offsets.size() == pixels), "each pixel has an offset");
   check(out.size() >= max_chunk_bytes(pixels) + slack_bytes(pixels), "a chunk has room");
   auto* const begin = reinterpret_cast<std::uint8_t*>(out.data());
   BitWriter stream{begin};
   stream.put(kZlibHeader);
-  FrameEncoding(*kernels_, frame, offsets, frames_++, low_planner_, high_planner_, on_tile).write(stream);
+  FrameEncoding(*kernels_, frame, offsets, frames_++, low_planner_, high_planner_, on_tile)
+      .write(stream);
   return stream.next - begin;
 }
 

@@ -189,7 +189,8 @@ class ModuleEncoder::Job {
     }
   }
 
-  void encode_and_sum_light(const Frame& frame, RawFrame& raw, Light& light, FrameSummary& summary) {
+  void encode_and_sum_light(const Frame& frame, RawFrame& raw, Light& light,
+                            FrameSummary& summary) {
     if (!encodes_ || !tools_.corrector || !raw.corrected.empty() || !raw.photons.empty() ||
         !tools_.corrector->goes_by_light(raw.position)) {
       return encode(frame, frame.words, summary);

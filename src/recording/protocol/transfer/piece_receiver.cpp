@@ -221,13 +221,15 @@ void PieceReceiver::admit(const Id& id, Transfer& transfer) {
   const PieceOffer& offer = transfer.offer;
   const std::size_t size = offer.max_size;
   // Otherwise they have one size, so that any freed buffer fits the next piece.
-  const bool is_small = offer.whole && offer.info.digest.size <= kHalfAHugePage && size > kHalfAHugePage;
-  transfer.buffer = Bytes::allocate(is_small ? offer.info.digest.size : size, Bytes::Use::direct_io);
+  const bool is_small =
+      offer.whole && offer.info.digest.size <= kHalfAHugePage && size > kHalfAHugePage;
+  transfer.buffer =
+      Bytes::allocate(is_small ? offer.info.digest.size : size, Bytes::Use::direct_io);
   if (is_new(id.first, id.second)) {
     const std::size_t kind = kind_of(id.first);
     reserved_->at(kind) += size;
-    const auto release = [buffer = transfer.buffer, reserved = reserved_,
-                          kind, size](std::byte* /*data*/) mutable {
+    const auto release = [buffer = transfer.buffer, reserved = reserved_, kind,
+                          size](std::byte* /*data*/) mutable {
       reserved->at(kind) -= size;
       buffer = {};
     };

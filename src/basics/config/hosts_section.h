@@ -1,0 +1,11 @@
+#pragma once
+
+#include "config/config.h"
+#include "config/section.h"
+
+namespace trainline {
+
+// The hall's nodes must have been read.
+void read_hosts(Section& section, Config& config);
+
+}  // namespace trainline
