@@ -425,6 +425,8 @@ class Detector:
         self.run = self._hall.start_run(**self._run_options)
         self._staged, self._labels = True, None
         self._clock = HallClock(self._hall)
+        # Such a train's time is when its first packet came, so it may have been exposed before.
+        self._lag = self.run._period if self.run._has_own_ids else 0
         self._writer = StepWriter(self._hall, self.run.number)
         self._axes, self._unread, self._unplaced, self._loss = [], None, None, None
         self._unsettled.clear()
@@ -561,7 +563,7 @@ class Detector:
         return None
 
     def _collect(self, run: Run, began: float, trigger: int) -> None:
-        step = _Step(began + self._clock.bounds()[1])
+        step = _Step(began + self._clock.bounds()[1] + self._lag)
         with self._changed:
             while trigger == self._triggers and not self._gather(run, step):
                 if self._ended:
@@ -591,11 +593,8 @@ class Detector:
             if self._ended:
                 raise self._ended
         least, most = self._clock.bounds()
-        beat = self._hall._config.beat_of_train(run.first_train)
-        period = (
-            beat.trigger_of(run.first_train + run.train_id_step) - beat.trigger_of(run.first_train)
-        ) / 1e9
-        after = max(began + most, run.first_trigger_at - period / 2)
+        period = run._period
+        after = max(began + most + self._lag, run.first_trigger_at - period / 2)
         # A facility's triggers jitter, and its rate is not exact.
         until = after + (self._trains * 1.001 + 0.5) * period
         # The last train may take all of its period.

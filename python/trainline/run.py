@@ -99,10 +99,13 @@ class Run:
 
     def __post_init__(self, config: _core.Config) -> None:
         self._config = config
+        self._period, self._has_own_ids = 0.0, False
 
     @classmethod
     def _of(cls, config: _core.Config, run: _core.Run) -> Self:
-        return cls(config, *run.fields())
+        made = cls(config, *run.fields())
+        made._period, made._has_own_ids = run.timing()
+        return made
 
     def _update(self, run: _core.Run) -> Self:
         vars(self).update(vars(self._of(self._config, run)))

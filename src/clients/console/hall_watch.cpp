@@ -188,7 +188,9 @@ class HallWatch final : public Node {
     timeline_.follow(config_.detector.beat.from(mirror_.newest_train()));
     timeline_.forget_old(now);
     const std::vector<const Run*> queue = run_queue(catalog, now);
-    const Run* run = queue.size() > 1 ? queue.front() : catalog.find(catalog.newest_run());
+    const Run* run = queue.empty() || queue.front()->all_decided()
+                         ? catalog.find(catalog.newest_run())
+                         : queue.front();
     const LiveTrain* live = feed_.newest();
     bulletin_.publish(
         Topic::trains,

@@ -153,6 +153,11 @@ void bind_runs(py::module_& module) {
   using Id = std::uint32_t;
   py::class_<RunSummary>(module, "Run")
       .def("fields", fields)
+      .def("timing",
+           [](const RunSummary& summary) {
+             const RunSettings& settings = summary.run.settings;
+             return std::pair(to_seconds(settings.beat.period), settings.has_own_ids());
+           })
       .def("steps", [](const RunSummary& summary) { return fields_of(steps_of(summary.run)); })
       .def("phases", [](const RunSummary& summary) {
         return std::pair(phases_json(summary.run).dump(), delay_warnings(summary.run));
