@@ -1,4 +1,5 @@
 #include "client/client.h"
+#include "catalog/run_queue.h"
 
 #include <fmt/format.h>
 
@@ -260,7 +261,9 @@ std::optional<Run> Client::stop_run(std::optional<RunId> run) const {
   RunId stopped{};
   call.perform_for_good({session.sync(kChangePatience), stop_step(session, run, stopped),
                          session.catch_up(kReadPatience)});
-  return stopped == RunId{} ? std::nullopt : std::optional(session.run(stopped));
+  if (stopped == RunId{}) return std::nullopt;
+  return run ? session.run(stopped)
+             : head_of_stopped_queue(session.catalog(), session.run(stopped));
 }
 
 std::optional<ConstantsReport> Client::constants() const {
@@ -424,13 +427,12 @@ std::vector<SourceLedger> Client::source_ledgers(RunId run) const {
   return ledgers;
 }
 
-LedgerBlock Client::ledger_before(RunId run, TrainId end, std::uint64_t most) const {
-  LedgerBlock verdicts;
+LedgerRows Client::ledger_before(RunId run, TrainId end, std::uint64_t most) const {
+  LedgerRows rows;
   Call call(config_, watcher_, Call::Reach::storage_too);
   Session& session = call.session;
-  call.perform(
-      {session.sync(kReadPatience), ledger_before_step(session, run, end, most, verdicts)});
-  return verdicts;
+  call.perform({session.sync(kReadPatience), ledger_before_step(session, run, end, most, rows)});
+  return rows;
 }
 
 FetchReport Client::fetch(RunId run, const std::filesystem::path& folder,

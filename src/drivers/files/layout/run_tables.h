@@ -6,6 +6,7 @@
 
 #include "catalog/run.h"
 #include "files/layout/array_spill.h"
+#include "files/layout/ledger_spill.h"
 #include "files/layout/table_form.h"
 
 namespace trainline {
@@ -21,14 +22,14 @@ std::string ledger_file_name(RangeKey sequence, Processing processing);    // â€
 // Both cover the trains from `run.first` to `run.last`, which a caller may narrow. Both
 // have all that `form` has, and widen it where their trains need more.
 // `readings` are in train order, and `arrays` has taken theirs. Trains that they do not cover get
-// unknown values. `verdicts` give the trains' times, where those were measured.
+// unknown values. `ledger` gives the trains' times, where those were measured.
 std::filesystem::path export_readings(const std::filesystem::path& folder, const Run& run,
                                       const std::vector<Readings>& readings,
                                       const ArraySpill& arrays, std::uint32_t sequence,
-                                      TableForm& form, const LedgerBlock& verdicts = {});
-// `verdicts` has one for each of those trains, in order.
+                                      TableForm& form, const LedgerSpill& ledger);
+// `ledger` has a row for each of those trains.
 std::filesystem::path export_ledger(const std::filesystem::path& folder, const Run& run,
-                                    const LedgerBlock& verdicts, std::uint32_t sequence,
+                                    const LedgerSpill& ledger, std::uint32_t sequence,
                                     TableForm& form, const std::vector<ListedStep>& steps = {});
 
 // Writes folder/calibration/pixels.h5, from each module's constants.
