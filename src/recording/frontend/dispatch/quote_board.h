@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -58,9 +59,11 @@ class QuoteBoard {
     const std::uint64_t number = raw(train) / step_;
     return {TrainId{number / bunch_ / times_.block + number % times_.block}, count_};
   }
-  // From one first offer to the next, in a healthy hall.
+  // The beam whose first offers may go out together. A front-end makes those of a backlog only once
+  // in a tick, so with less than this, small blocks would never catch up.
   [[nodiscard]] Duration bunch_time() const {
-    return period_ * static_cast<Duration::rep>(bunch_ * times_.block);
+    const Duration time = period_ * static_cast<Duration::rep>(bunch_ * times_.block);
+    return times_.block > 1 ? std::max(time, times_.renewal) : time;
   }
   [[nodiscard]] TrainId first_of_bunch(TrainId train) const {
     return train - raw(train) % (step_ * bunch_);
