@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 
 #include "catalog/damage.h"
 #include "catalog/ledger_row.h"
+#include "processing/piece.h"
 #include "sim/checker.h"
 #include "sim/show.h"
 
@@ -34,6 +36,14 @@ std::optional<Places> places_in(FileKey name, const Disk::File& file) {
     are_distinct &= places.try_emplace(key.train, key, 0).second;
   }
   return are_distinct ? std::optional(places) : std::nullopt;
+}
+
+// A real file seeks a block's index only so far from the piece's end.
+bool bounds_its_index(const Piece& piece) {
+  const TrainBlock& block = piece.info.block;
+  const auto index = read_piece_index(piece.bytes.span(), piece.bytes.size());
+  if (block.trains.empty() || !index) return true;
+  return index->chunks.size() <= block.count * std::ranges::max(block.trains).frames;
 }
 
 // What is wrong with a visible file of a range that has this ledger. Null if nothing is.
@@ -68,6 +78,10 @@ const char* flaw_of(const Run& run, FileKey name, const Disk::File& file, const 
         (own == file.contents->times.end() || own->second != row.triggered_at)) {
       return "has a wrong time";
     }
+  }
+  if (!std::ranges::all_of(file.records | std::views::values, bounds_its_index,
+                           &Disk::Record::piece)) {
+    return "has a piece with more frames than its header allows";
   }
   if (file.records.size() != pieces.size()) return "has a losing attempt";
   if (places_in(name, file) != due) return "shows other frames than the ledger names";

@@ -12,6 +12,7 @@
 #include "catalog/saved_trains.h"
 #include "processing/parity/parity.h"
 #include "protocol/storage_pace.h"
+#include "protocol/survey/found_block.h"
 
 namespace trainline {
 namespace {
@@ -90,9 +91,12 @@ Verdict given_by(const Attempt& attempt, const Verdict* decided, unsigned module
   return verdict;
 }
 
-// Adds what a piece's header says of its trains.
-void describe(Verdict& verdict, const PieceInfo& info) {
-  verdict.block = info.block;
+// Adds what the pieces' headers say of its trains.
+void describe(Verdict& verdict, const Attempt& attempt) {
+  std::vector<const TrainBlock*> blocks;
+  for (const PieceInfo& info : attempt | std::views::values) blocks.push_back(&info.block);
+  verdict.block = found_block(blocks);
+  const PieceInfo& info = attempt.begin()->second;
   verdict.triggered_at = info.triggered_at;
   if (info.triggered_at != WallTime{}) verdict.time_quality = TimeQuality::measured;
   for (const auto& [module, header] : info.out_of_step) {
@@ -100,7 +104,8 @@ void describe(Verdict& verdict, const PieceInfo& info) {
     verdict.out_of_step[module] = header;
     verdict.reason = Reason::out_of_step;
   }
-  const bool is_whole = verdict.good().size() == verdict.pieces.size() && info.block.gaps.empty();
+  const bool is_whole =
+      verdict.good().size() == verdict.pieces.size() && verdict.block.gaps.empty();
   verdict.outcome = is_whole ? Outcome::complete : Outcome::partial;
 }
 
@@ -214,7 +219,7 @@ Reckoning reckon(const Run& run, RangeKey range, std::span<const Run* const> kno
   std::map<TrainId, std::vector<Entry>> stored;
   for (const auto& [id, attempt] : attempts) {
     Verdict& verdict = given.emplace_back(given_by(attempt, record.attempts[id], modules, pieces));
-    describe(verdict, attempt.begin()->second);
+    describe(verdict, attempt);
     for (const LedgerRow& row : rows_of(verdict, run.step())) {
       stored[row.train].push_back({&verdict, row.offset, row.present().size()});
     }

@@ -123,10 +123,13 @@ class TrainStream::Engine {
   void close() {
     host_.post([this] {
       bool unused = false;
+      bool has_rest = false;
       publish([&] {
         unused = std::exchange(is_unused_, false);
-        trains_.clear();
+        has_rest = !std::exchange(trains_, {}).empty();
       });
+      // Part of a block can be neither given back nor confirmed.
+      if (has_rest && !unused) return host_.stop();
       worker_->leave(unused, [this] { host_.stop(); });
     });
     std::unique_lock lock(mutex_);

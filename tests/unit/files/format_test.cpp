@@ -40,6 +40,33 @@ TEST_F(FormatTest, AllThatIsKnownOfAPieceOutlastsRestartsAndSealing) {
   expect_clean(State::sealed, kParity);
 }
 
+TEST_F(FormatTest, ABlocksHeaderMayFillManyPages) {
+  constexpr std::uint32_t kTrains = 4096;
+  const Piece one = module_piece(1);
+  const PieceIndex its = read_piece_index(one.bytes.span(), one.bytes.size()).value();
+  PieceIndex index;
+  std::string bytes;
+  FileContents contents{{.shape = kTiny}};
+  for (std::uint32_t offset = 0; offset < kTrains; ++offset) {
+    for (const Chunk& chunk : its.chunks) {
+      index.chunks.emplace_back(chunk).train = offset;
+      bytes += one.bytes.text().substr(chunk.offset, chunk.size);
+    }
+    contents.trains.push_back(TrainId{1 + offset});
+  }
+  Piece block{one.info, Bytes::copy_of(bytes.append(encode_index(index).text()))};
+  block.info.digest = digest_of(block.bytes);
+  block.info.block = {kTrains, {kTrains, {kTiny.frames, WallTime{1s}, TimeQuality::measured}}};
+  contents.stretches = {{TrainId{1}, AttemptId{1}, {0, kTrains}}};
+  store(block);
+  restart();
+  expect_holds({block});
+  shelf->seal(kModule, keys_of({block}), contents);
+  restart();
+  expect_holds({block});
+  expect_clean(State::sealed);
+}
+
 TEST_F(FormatTest, AnOpenFileOfFormat1IsAddedToAndSealed) {
   const std::vector pieces{module_piece(10), module_piece(11)};
   store(pieces[0]);
