@@ -126,7 +126,7 @@ std::vector<Orphan> Orphans::find(const Run& run) const {
   const TrainId last_overdue = full ? beat.train_at(now - config_.recovery.patience) : TrainId{};
   const std::size_t most = std::max(kMostOrphans, kMostCells * run.settings.cell_trains());
   const ReportEdges edges(view_);
-  std::map<TrainId, Reason> orphans;  // Only the first of those that share their fate.
+  std::map<TrainId, Reason> orphans;              // Only the first of those that share their fate.
   std::vector<std::pair<TrainId, TrainId>> open;  // Each train, and that first one.
   for (; next && open.size() < most; next = run.first_open(*next + run.step(), newest)) {
     const bool in_the_dark = beat.trigger_of(*next) < now - longest_uptime;
@@ -144,8 +144,8 @@ std::vector<Orphan> Orphans::find(const Run& run) const {
     orphans[train] = reason == Reason::hall_down ? reason : Reason::storage_full;
   }
 
-  const bool fills_up = !view_.full_storage().empty() &&
-                        view_.up(Role::storage).size() == config_.hall.storage;
+  const bool fills_up =
+      !view_.full_storage().empty() && view_.up(Role::storage).size() == config_.hall.storage;
   std::vector<Orphan> found;
   for (const auto& [train, first] : open) {
     const auto fate = orphans.find(first);
