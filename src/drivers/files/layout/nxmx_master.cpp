@@ -197,6 +197,10 @@ void write_detector(hid_t instrument, const RunSettings& run, const Geometry& ge
   const auto highest = static_cast<std::int32_t>(std::min<std::int64_t>(values.highest, INT32_MAX));
   field(detector, "underload_value", H5T_STD_I32LE, &lowest);
   field(detector, "saturation_value", H5T_STD_I32LE, &highest);
+  // DIALS refuses uint32 without it. With a lower depth, it would mask the highest valid count.
+  if (const std::int32_t bits = 32; run.shape.pixel == PixelType::uint32) {
+    field(detector, "bit_depth_readout", H5T_STD_I32LE, &bits);
+  }
   write_panels(detector, run.shape, geometry);
   hdf5::write_shaped(detector, "pixel_mask", values.mask,
                      {hsize_t{run.shape.modules} * run.shape.rows, run.shape.cols});
