@@ -35,7 +35,14 @@ GEOMETRY = {
 
 def start_hall(rig, address, pixel="uint16", frames=2, rows=ROWS, cols=COLS, **changes):
     keys = {"name": "EIGER", "source": "dectris", "dectris_address": address, "pixel": pixel}
-    sizes = {"modules": 1, "frames": frames, "rows": rows, "cols": cols, "builders": 2, "storage": 2}
+    sizes = {
+        "modules": 1,
+        "frames": frames,
+        "rows": rows,
+        "cols": cols,
+        "builders": 2,
+        "storage": 2,
+    }
     own = {"synthetic": True, "states_keys": False, "fixed_buffer": False}
     return rig.start(rig.spec(detector_keys=keys, **sizes, **own, **changes), dark=False)
 
@@ -128,7 +135,15 @@ def test_missing_and_unfit_images_are_in_the_ledger_and_other_series_stay_out(ri
     ledger, folder = finish(hall, run)
 
     absent = "did not send the image"
-    reasons = {0: absent, 3: absent, 4: "uint32", 5: "61 rows", 6: "zstd", 7: "1 channel", 9: absent}
+    reasons = {
+        0: absent,
+        3: absent,
+        4: "uint32",
+        5: "61 rows",
+        6: "zstd",
+        7: "1 channel",
+        9: absent,
+    }
     assert len(ledger) == 10
     for number, row in enumerate(ledger):
         assert row["outcome"] == ("lost" if number in reasons else "complete")

@@ -86,7 +86,9 @@ def test_a_counter_has_hits_with_no_dark_run_and_its_invalid_pixels_are_masked(r
 
 def test_a_counters_marks_are_kept_in_a_wider_pixel_and_a_narrower_one_is_refused(rig):
     frames = np.array([[[[0, 254, 255]]]], "uint8")
-    run = record(rig.start(replay_spec(rig, frames, counts_photons=True), dark=False), "--trains", 1)
+    run = record(
+        rig.start(replay_spec(rig, frames, counts_photons=True), dark=False), "--trains", 1
+    )
     assert run.frames(run.trains[0]).ravel().tolist() == [0, 254, 65535]
 
     spec = replay_spec(rig, frames.astype("int32") - 1, pixel="uint8")
@@ -119,7 +121,9 @@ wavelength_angstrom = 0.96859
 pixel_mm = 0.172
 modules = [{ x = 1261.61, y = 1306.96, flip_rows = false }]
 """
-    spec = replay_spec(rig, frames[None], geometry, pixel="int32", counts_photons=True, train_rate_hz=0.5)
+    spec = replay_spec(
+        rig, frames[None], geometry, pixel="int32", counts_photons=True, train_rate_hz=0.5
+    )
     hall = rig.start(spec, dark=False)
     hall.cli("tune", "--spots", 16).ok()
     run = record(hall, "--trains", 1, "--keep", "spots", "--also-keep", 0)
