@@ -21,6 +21,11 @@ ExposureTime exposure_of(const Bytes& piece) {
   return index && !index->chunks.empty() ? index->chunks.back().mode.exposure : 0;
 }
 
+bool all_fit(std::span<const Chunk> chunks, ExposureTime exposure) {
+  return std::ranges::all_of(
+      chunks, [exposure](const Chunk& it) { return exposures_fit(it.mode.exposure, exposure); });
+}
+
 struct Job : std::enable_shared_from_this<Job> {
   Job(Host& host, const Catalog& catalog, RangeReader& reader)
       : host(host), catalog(catalog), reader(reader) {}
@@ -37,6 +42,11 @@ struct Job : std::enable_shared_from_this<Job> {
   std::vector<Verdict> due;  // Of the present range, last first.
   std::shared_ptr<Survey> survey;
   std::vector<Bytes> pieces;
+  // With gain stages, all but the last piece go in here as they come.
+  std::optional<StageFrames> added;
+  std::vector<Chunk> added_chunks;
+  std::size_t added_trains = 0;
+  std::optional<ExposureTime> only_exposure;  // Set once it is known that some trains have another.
   std::size_t most_pieces = kMostDarkTrains;
   std::uint64_t step = 1;  // Of the trains that have the module, one in so many is taken.
   std::uint64_t seen = 0;
@@ -53,10 +63,14 @@ struct Job : std::enable_shared_from_this<Job> {
     const Run* run = catalog.find(dark_run);
     if (run == nullptr || run->deleted || run->settings.imported || !run->all_decided()) {
       done(std::nullopt);
+    } else if (run->settings.shape.stages() > 1 && pieces.size() > 1) {
+      add_older_piece(run->settings);
     } else if (pieces.size() < most_pieces && !due.empty()) {
       gather_next();
     } else if (pieces.size() < most_pieces && run->placement(next_range) != nullptr) {
       open_next_range(*run);
+    } else if (has_added_other_exposures()) {
+      begin_again_with_last_exposure();
     } else if (may_end_with_another_exposure(*run)) {
       find_last_exposure(run->range_of(run->last.value()));
     } else if (run->settings.dark_run != RunId{} && earlier.empty()) {
@@ -64,6 +78,44 @@ struct Job : std::enable_shared_from_this<Job> {
     } else {
       compute(*run);
     }
+  }
+
+  void add_older_piece(const RunSettings& settings) {
+    if (!added) added.emplace(settings.shape, settings.dark_stage);
+    const auto self = shared_from_this();
+    host.offload(
+        Host::Pool::compute,
+        [self, shape = settings.shape] {
+          const std::span older = std::span(self->pieces).first(1);
+          for (const DarkFrame& frame : dark_frames_in(shape, older)) {
+            self->added_chunks.push_back(frame.chunk);
+          }
+          self->added->add(older.front());
+          ++self->added_trains;
+          self->pieces.erase(self->pieces.begin());
+        },
+        [self](const std::exception_ptr& error) {
+          error ? self->done(std::nullopt) : self->advance();
+        });
+  }
+
+  [[nodiscard]] bool has_added_other_exposures() const {
+    if (!added || only_exposure) return false;
+    const Bytes& last = pieces.back();
+    const auto index = read_piece_index(last.span(), last.size());
+    return index && !(all_fit(added_chunks, exposure_of(last)) &&
+                      all_fit(index->chunks, exposure_of(last)));
+  }
+
+  // Sums cannot be taken apart.
+  void begin_again_with_last_exposure() {
+    only_exposure = exposure_of(pieces.back());
+    added.reset();
+    added_chunks.clear();
+    added_trains = seen = next_range = 0;
+    frames_taken.clear();
+    pieces.clear();
+    advance();
   }
 
   void get_earlier(const Run* dark) {
@@ -159,7 +211,7 @@ struct Job : std::enable_shared_from_this<Job> {
       if (!is_next_due() && std::ranges::none_of(index->chunks, is_rare)) return;
       for (const Chunk& chunk : index->chunks) ++frames_taken[{chunk.cell(), chunk.mode.code()}];
     }
-    pieces.push_back(piece);
+    if (!only_exposure || !index || all_fit(index->chunks, *only_exposure)) pieces.push_back(piece);
   }
 
   void gather_next() {
@@ -198,7 +250,7 @@ struct Job : std::enable_shared_from_this<Job> {
   Bytes renew(const RunSettings& settings, std::span<const float> gain, ModuleConstants& record) {
     RenewedConstants renewed = compute_stage_constants(
         settings.shape, {pieces, settings.dark_stage, earlier, settings.conversion.adu_per_photon,
-                         gain, settings.dark_run, earlier_record.parts});
+                         gain, settings.dark_run, earlier_record.parts, added ? &*added : nullptr});
     record.parts = std::move(renewed.parts);
     record.noise_in_high_gain =
         renewed.noise_in_high_gain.value_or(earlier_record.noise_in_high_gain);
@@ -221,10 +273,12 @@ struct Job : std::enable_shared_from_this<Job> {
   [[nodiscard]] std::vector<std::uint16_t> cells_by_row(const Shape& shape) const {
     std::vector<std::uint16_t> cells = earlier_record.cells;
     if (!has_new_offsets && earlier_record.dark_trains != 0) return cells;
-    for (const DarkFrame& frame : dark_frames_in(shape, pieces)) {
-      if (!frame.chunk.named_cell) return {};
+    std::vector<Chunk> chunks = added_chunks;
+    for (const DarkFrame& frame : dark_frames_in(shape, pieces)) chunks.push_back(frame.chunk);
+    for (const Chunk& chunk : chunks) {
+      if (!chunk.named_cell) return {};
       cells.resize(shape.frames, ModuleConstants::kNoCell);
-      cells[frame.chunk.row()] = *frame.chunk.named_cell;
+      cells[chunk.row()] = *chunk.named_cell;
     }
     return cells;
   }
@@ -270,7 +324,7 @@ struct Job : std::enable_shared_from_this<Job> {
                                                           : self->earlier_record.offsets_exposure;
           record.cells = self->cells_by_row(shape);
           // Frames in later gain stages are of no use until the first stage has pedestals.
-          record.dark_trains = has_dark_frames(shape, constants) ? self->pieces.size() : 0;
+          record.dark_trains = has_dark_frames(shape, constants) ? self->added_trains + self->pieces.size() : 0;
           const float noise = noise_level_in(shape, constants);
           if (record.dark_trains > 1 && !std::isnan(noise)) record.noise = noise;
           self->result.piece = {{constants_key(self->dark_run, self->module), record.digest},
@@ -302,6 +356,18 @@ void calibrate(Host& host, const Config& config, const Catalog& catalog, RangeRe
   }
   job->done = std::move(done);
   job->advance();
+}
+
+std::uint64_t trains_to_read(const Run& dark) {
+  const Shape& shape = dark.settings.shape;
+  if (shape.gain_stages == GainStages::jungfrau) return dark.tally.total();
+  return std::min<std::uint64_t>(
+      dark.tally.total(), shape.stages() > 1 ? most_stage_dark_trains(shape) : kMostDarkTrains);
+}
+
+std::uint64_t memory_to_calibrate(const Run& dark) {
+  return dark.stored_bytes / dark.settings.shape.modules /
+         std::max<std::uint64_t>(dark.tally.total(), 1) * trains_to_read(dark);
 }
 
 bool is_beyond_calibrating(const Catalog& catalog, RunId dark_run, unsigned module) {

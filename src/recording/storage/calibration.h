@@ -21,6 +21,10 @@ void calibrate(Host& host, const Config& config, const Catalog& catalog, RangeRe
                RunId dark_run, unsigned module,
                std::function<void(std::optional<Calibration>)> done);
 
+// The most that `calibrate` reads and holds for one module.
+std::uint64_t trains_to_read(const Run& dark);
+std::uint64_t memory_to_calibrate(const Run& dark);
+
 // The catalog says that something is gone from which the module's constants are made.
 bool is_beyond_calibrating(const Catalog& catalog, RunId dark_run, unsigned module);
 

@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "storage/calibration.h"
 #include "storage/file_identity.h"
 
 namespace trainline {
@@ -81,6 +82,8 @@ void RangeRepair::on_listed() {
 
   share_ = share_of_constants(*run(), placement_, self);
   lacking_constants_ = ModuleSet{};
+  supply_ = std::make_shared<ConstantsSupply>(context_.host, context_.config, context_.catalog,
+                                              context_.reader, range_.run);
   for (const FileShare& file : share_ | std::views::values) {
     const PieceInfo& wanted = file.pieces.front();
     if (wanted.digest.size != 0 && holds(wanted)) continue;
@@ -336,58 +339,34 @@ void RangeRepair::note_leftovers(bool has_any) {
 
 void RangeRepair::get_constants(const PieceInfo& wanted) {
   ++gathering_;
-  const auto compute = [self = shared_from_this(), wanted] {
-    self->to_calibrate_.push_back(wanted);
-    self->calibrate_some();
-  };
-  if (wanted.digest.size == 0) return compute();
-  context_.reader.copy(wanted.key, wanted.digest, placement_.nodes,
-                       [self = shared_from_this(), compute](const std::optional<Piece>& copy) {
-                         if (!copy) return compute();
-                         self->keep(*copy);
-                         --self->gathering_;
-                         self->resume();
-                       });
-}
-
-// Each module's dark trains are held until its constants are made.
-void RangeRepair::calibrate_some() {
-  const std::uint64_t module_bytes =
-      run() == nullptr ? 0 : run()->stored_bytes / run()->settings.shape.modules;
-  const auto has_room = [&] {
-    return calibrating_ == 0 ||
-           (calibrating_ + 1) * module_bytes <= context_.config.hall.storage_memory_bytes;
-  };
-  while (!to_calibrate_.empty() && has_room()) {
-    const PieceInfo wanted = to_calibrate_.front();
-    to_calibrate_.pop_front();
-    ++calibrating_;
-    calibrate(context_.host, context_.config, context_.catalog, context_.reader, range_.run,
-              wanted.key.part.index,
-              std::bind_front(&RangeRepair::on_calibrated, shared_from_this(), wanted));
-  }
-}
-
-void RangeRepair::on_calibrated(const PieceInfo& wanted, const std::optional<Calibration>& made) {
-  --calibrating_;
-  calibrate_some();
-  const auto go_on = [self = shared_from_this()] {
-    --self->gathering_;
-    self->resume();
-  };
   const unsigned module = wanted.key.part.index;
-  if (made) {
-    keep(made->piece);
-    result_.to_propose.emplace_back(RecordConstants{range_.run, module, made->record});
-  } else if (is_beyond_calibrating(context_.catalog, range_.run, module)) {
-    return look_for(wanted, go_on);
-  } else {
-    result_.obstacle = why_out_of_reach(wanted.key);
-  }
-  go_on();
+  supply_->get(module, placement_,
+               [weak = weak_from_this(), wanted, module](const std::optional<Piece>& piece,
+                                                         std::optional<ModuleConstants> record) {
+                 const auto self = weak.lock();
+                 if (!self) return;
+                 const auto go_on = [self] {
+                   --self->gathering_;
+                   self->resume();
+                 };
+                 if (piece) {
+                   self->keep(*piece, std::move(record));
+                 } else if (is_beyond_calibrating(self->context_.catalog, self->range_.run, module)) {
+                   return self->look_for(wanted, go_on);
+                 } else {
+                   self->result_.obstacle = why_out_of_reach(wanted.key);
+                 }
+                 go_on();
+               });
+}
+
+std::optional<std::vector<Command>> RangeRepair::take_early_proposals() {
+  if (!std::exchange(has_new_records_, false)) return std::nullopt;
+  return result_.to_propose;
 }
 
 void RangeRepair::resume() {
+  if (supply_) supply_->advance();
   if (verifying_ && context_.spare.may_use_disk()) verify_some();
   if (!filling_) return;
   if (is_fetching() && !range_.is_constants() && is_placed_anew()) {
@@ -456,11 +435,16 @@ bool RangeRepair::is_placed_anew() const {
          latest->is_freed() != placement_.is_freed();
 }
 
-void RangeRepair::keep(const Piece& piece) {
+void RangeRepair::keep(const Piece& piece, std::optional<ModuleConstants> record) {
   ++storing_;
   bytes_in_hand_ += piece.info.digest.size;
-  context_.store.store(piece, [self = shared_from_this(), info = piece.info](bool fsynced) {
+  context_.store.store(piece, [self = shared_from_this(), info = piece.info, record = std::move(record)](bool fsynced) {
     if (fsynced) {
+      if (record) {
+        self->result_.to_propose.emplace_back(
+            RecordConstants{self->range_.run, info.key.part.index, *record});
+        self->has_new_records_ = true;
+      }
       self->held_[info.key] = info.digest;
       if (self->lacking_constants_) self->lacking_constants_->erase(info.key.part.index);
       if (info.key.part.kind != Part::Kind::ledger)

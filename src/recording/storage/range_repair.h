@@ -3,12 +3,13 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "protocol/survey/range_reader.h"
-#include "storage/calibration.h"
+#include "storage/constants_supply.h"
 #include "storage/freeing_proofs.h"
 #include "storage/handover.h"
 #include "storage/piece_store.h"
@@ -84,6 +85,8 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   [[nodiscard]] std::optional<ModuleSet> lacking_constants() const { return lacking_constants_; }
   // Of what it had confirmed, under this placement or the one that the range is moving from.
   [[nodiscard]] bool has_missed_pieces() const { return has_missed_pieces_; }
+  // All its proposals so far, if it has stored constants that other nodes may be waiting for.
+  std::optional<std::vector<Command>> take_early_proposals();
   // Null until the pass has ended.
   [[nodiscard]] const Result* result() const { return ended_ ? &result_ : nullptr; }
 
@@ -110,12 +113,10 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   void note_leftovers(bool has_any);
   [[nodiscard]] bool is_leaving() const;
   void get_constants(const PieceInfo& wanted);
-  void calibrate_some();
-  void on_calibrated(const PieceInfo& wanted, const std::optional<Calibration>& made);
   void survey_returned_nodes();
   [[nodiscard]] bool is_placed_anew() const;
   void gather(const Errand& errand);
-  void keep(const Piece& piece);
+  void keep(const Piece& piece, std::optional<ModuleConstants> record = {});
   void finish_files();
   void seal(Shelf& shelf, FileKey file, const std::vector<PieceKey>& pieces);
   [[nodiscard]] bool is_open(FileKey file) const;
@@ -168,8 +169,8 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   std::vector<std::uint32_t> hopeless_rows_;
   StorageSet answered_;
   std::optional<ModuleSet> lacking_constants_;
-  std::deque<PieceInfo> to_calibrate_;  // These count as being gathered.
-  std::size_t calibrating_ = 0;
+  std::shared_ptr<ConstantsSupply> supply_;  // What it owes counts as being gathered.
+  bool has_new_records_ = false;
   std::size_t gathering_ = 0;
   std::size_t storing_ = 0;
   std::uint64_t bytes_in_hand_ = 0;  // Being gathered or stored.

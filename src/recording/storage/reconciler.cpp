@@ -248,6 +248,7 @@ void Reconciler::collect_ended() {
     }
     if (pass.repair->has_missed_pieces()) unsettled_.on_damage(range);
     if (result == nullptr) {
+      if (auto early = pass.repair->take_early_proposals()) propose(range, std::move(*early));
       if (pass.repair->is_fetching()) doubted_.insert(range);
       if (pass.repair->is_getting_on()) obstacles_.erase(range);
       ++it;

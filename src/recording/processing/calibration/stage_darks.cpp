@@ -6,6 +6,7 @@
 #include <map>
 #include <ranges>
 #include <stdexcept>
+#include <utility>
 
 #include "base/nominal_gains.h"
 #include "processing/calibration/bad_cells.h"
@@ -55,9 +56,66 @@ struct Sums {
   }
 };
 
+// kNoStage if a JUNGFRAU's word is no measurement.
+unsigned stage_of_word(std::uint16_t word) {
+  return jungfrau::is_unknown(word, {}) ? jungfrau::kNoStage : jungfrau::stage_of(word);
+}
+
+// The stage that most of a JUNGFRAU's pixels are in. The rest are faulty, or have had light.
+unsigned stage_of_most(std::span<const std::uint16_t> frame) {
+  std::array<std::size_t, 4> counts{};
+  for (const std::uint16_t word : frame) ++counts[stage_of_word(word)];
+  const auto* most = std::max_element(counts.begin(), counts.begin() + 3);
+  return *most == 0 ? jungfrau::kNoStage : most - counts.begin();
+}
+
+std::size_t bytes_of_sums(const Shape& shape) {
+  return shape.frame_pixels() * (sizeof(std::uint32_t) + 2 * shape.planes() * sizeof(std::uint64_t));
+}
+
+// The frames of one cell in one gain mode.
+struct CellFrames {
+  std::size_t count = 0;
+  std::vector<Bytes> chunks;  // Those that are not in the sums yet.
+  std::size_t chunk_bytes = 0;
+  std::map<unsigned, Sums> by_stage;
+
+  void add_up(const Shape& shape, unsigned agipd_stage) {
+    const bool is_jungfrau = shape.gain_stages == GainStages::jungfrau;
+    const std::size_t pixels = shape.frame_pixels();
+    std::vector<std::uint16_t> frame(shape.frame_words());
+    chunk_bytes = 0;
+    for (const Bytes& chunk : std::exchange(chunks, {})) {
+      if (!decode_chunk(chunk.span(), frame)) {
+        throw std::runtime_error("a frame of the dark run does not decode");
+      }
+      const unsigned stage = is_jungfrau ? stage_of_most(frame) : agipd_stage;
+      if (stage == jungfrau::kNoStage) continue;
+      Sums& sums = by_stage[stage];
+      ++sums.frames;
+      sums.samples.resize(pixels);
+      for (auto* sum : {&sums.adc, &sums.squares}) sum->resize(pixels);
+      for (auto* sum : {&sums.gain_signal, &sums.signal_squares}) {
+        sum->resize(shape.planes() == 1 ? 0 : pixels);
+      }
+      for (std::size_t i = 0; i < pixels; ++i) {
+        if (is_jungfrau && stage_of_word(frame[i]) != stage) continue;
+        const std::uint64_t adc = is_jungfrau ? frame[i] & jungfrau::kAdcBits : frame[i];
+        ++sums.samples[i];
+        sums.adc[i] += adc;
+        sums.squares[i] += adc * adc;
+        if (shape.planes() == 1) continue;
+        const std::uint64_t signal = frame[pixels + i];
+        sums.gain_signal[i] += signal;
+        sums.signal_squares[i] += signal * signal;
+      }
+    }
+  }
+};
+
 // The frames of a dark run that are in one gain mode.
 struct Series {
-  std::map<unsigned, std::vector<Bytes>> by_cell;
+  std::map<unsigned, CellFrames> by_cell;
   std::map<unsigned, unsigned> cell_by_position;  // The last train's, as the catalog records.
 };
 
@@ -80,7 +138,7 @@ class Renewal {
 
   // True if there were frames in the first stage, which give the noise and the bad pixels.
   // `most_frames` is of any one cell and mode of the run.
-  bool apply(const Series& series, std::size_t most_frames) {
+  bool apply(Series& series, std::size_t most_frames) {
     const unsigned last_cell = series.by_cell.rbegin()->first;
     widen_to_cell(shape_, pedestal_, last_cell, kUnknown);
     if (shape_.planes() == 2) {
@@ -89,7 +147,7 @@ class Renewal {
       widen(made_.least_step, made_.level.cells, least_step_for(0));
       widen(made_.level_origin, made_.level.cells, {});
     }
-    for (const auto& [cell, frames] : series.by_cell) measure(cell, frames, most_frames);
+    for (auto& [cell, frames] : series.by_cell) measure(cell, std::move(frames), most_frames);
     // A few dead cells do not put the run in doubt.
     renewed_.unswitched_cells = spoilt_cells_;
     if (2 * (failed_cells_ + spoilt_cells_) > series.by_cell.size()) {
@@ -102,48 +160,9 @@ class Renewal {
   }
 
  private:
-  // kNoStage if a JUNGFRAU's word is no measurement.
-  static unsigned stage_of_word(std::uint16_t word) {
-    return jungfrau::is_unknown(word, {}) ? jungfrau::kNoStage : jungfrau::stage_of(word);
-  }
-
-  // The stage that most of a JUNGFRAU's pixels are in. The rest are faulty, or have had light.
-  [[nodiscard]] unsigned stage_of(std::span<const std::uint16_t> frame) const {
-    if (shape_.gain_stages != GainStages::jungfrau) return dark_.agipd_stage;
-    std::array<std::size_t, 4> counts{};
-    for (const std::uint16_t word : frame) ++counts[stage_of_word(word)];
-    const auto* most = std::max_element(counts.begin(), counts.begin() + 3);
-    return *most == 0 ? jungfrau::kNoStage : most - counts.begin();
-  }
-
-  void measure(unsigned cell, const std::vector<Bytes>& chunks, std::size_t most_frames) {
-    const bool is_jungfrau = shape_.gain_stages == GainStages::jungfrau;
-    std::map<unsigned, Sums> by_stage;
-    std::vector<std::uint16_t> frame(shape_.frame_words());
-    for (const Bytes& chunk : chunks) {
-      if (!decode_chunk(chunk.span(), frame)) {
-        throw std::runtime_error("a frame of the dark run does not decode");
-      }
-      const unsigned stage = stage_of(frame);
-      if (stage == jungfrau::kNoStage) continue;
-      Sums& sums = by_stage[stage];
-      ++sums.frames;
-      sums.samples.resize(pixels_);
-      for (auto* sum : {&sums.adc, &sums.squares, &sums.gain_signal, &sums.signal_squares})
-        sum->resize(pixels_);
-      for (std::size_t i = 0; i < pixels_; ++i) {
-        if (is_jungfrau && stage_of_word(frame[i]) != stage) continue;
-        const std::uint64_t adc = is_jungfrau ? frame[i] & jungfrau::kAdcBits : frame[i];
-        ++sums.samples[i];
-        sums.adc[i] += adc;
-        sums.squares[i] += adc * adc;
-        if (shape_.planes() == 1) continue;
-        const std::uint64_t signal = frame[pixels_ + i];
-        sums.gain_signal[i] += signal;
-        sums.signal_squares[i] += signal * signal;
-      }
-    }
-    for (const auto& [stage, sums] : by_stage) {
+  void measure(unsigned cell, CellFrames frames, std::size_t most_frames) {
+    frames.add_up(shape_, dark_.agipd_stage);
+    for (const auto& [stage, sums] : frames.by_stage) {
       const bool is_stray = sums.frames < kEnoughFrames && sums.frames * kStrayRatio <= most_frames;
       if (!is_stray || (sums.frames > 1 && lacks_pedestals(cell, stage))) take(cell, stage, sums);
     }
@@ -324,29 +343,60 @@ class Renewal {
 
 }  // namespace
 
+struct StageFrames::State {
+  Shape shape;
+  unsigned agipd_stage = 0;
+  std::map<unsigned, Series> by_mode;
+  std::size_t most_frames = 0;  // Of any one cell and mode.
+  bool has_any = false;
+
+  // Null if the frame's mode has no constants.
+  CellFrames* take(const Chunk& chunk, const Bytes& bytes) {
+    has_any = true;
+    const std::optional<unsigned> mode = mode_index(shape, chunk.mode);
+    if (!mode) return nullptr;
+    Series& series = by_mode[*mode];
+    series.cell_by_position[chunk.row()] = chunk.cell();
+    CellFrames& cell = series.by_cell[chunk.cell()];
+    most_frames = std::max(most_frames, ++cell.count);
+    cell.chunks.push_back(bytes);
+    cell.chunk_bytes += bytes.size();
+    return &cell;
+  }
+};
+
+StageFrames::StageFrames(const Shape& shape, unsigned agipd_stage)
+    : state_(std::make_unique<State>(State{shape, agipd_stage})) {}
+
+StageFrames::~StageFrames() = default;
+
+void StageFrames::add(const Bytes& piece) {
+  const Shape& shape = state_->shape;
+  for (const auto& [chunk, bytes] : dark_frames_in(shape, {&piece, 1})) {
+    const Bytes own = Bytes::allocate(bytes.size());
+    std::ranges::copy(bytes.span(), own.data());
+    CellFrames* cell = state_->take(chunk, own);
+    if (cell != nullptr && (!cell->by_stage.empty() || cell->chunk_bytes > bytes_of_sums(shape))) {
+      cell->add_up(shape, state_->agipd_stage);
+    }
+  }
+}
+
 unsigned most_stage_dark_trains(const Shape& shape) {
   return std::clamp<std::size_t>(kMostDarkBytes / shape.fragment_bytes(), kMostDarkTrains,
                                  kMostStageDarkTrains);
 }
 
 RenewedConstants compute_stage_constants(const Shape& shape, const StageDark& dark) {
-  const std::vector<DarkFrame> frames = dark_frames_in(shape, dark.pieces);
-  std::map<unsigned, Series> by_mode;
-  std::size_t most_frames = 0;
-  for (const auto& [chunk, bytes] : frames) {
-    const std::optional<unsigned> mode = mode_index(shape, chunk.mode);
-    if (!mode) continue;
-    std::vector<Bytes>& of_cell = by_mode[*mode].by_cell[chunk.cell()];
-    of_cell.push_back(bytes);
-    most_frames = std::max(most_frames, of_cell.size());
-    by_mode[*mode].cell_by_position[chunk.row()] = chunk.cell();
-  }
-  RenewedConstants renewed{.only_fixed_gain = by_mode.empty() && !frames.empty()};
+  StageFrames none(shape, dark.agipd_stage);
+  StageFrames::State& frames = (dark.before == nullptr ? none : *dark.before).state();
+  for (const auto& [chunk, bytes] : dark_frames_in(shape, dark.pieces)) frames.take(chunk, bytes);
+  RenewedConstants renewed{.only_fixed_gain = frames.by_mode.empty() && frames.has_any};
   StageConstants made = decode_constants(shape, dark.earlier, dark.adu_per_photon);
   forget_unheld_dark_runs(made);
   std::vector<ConstantsPart> origins;
-  for (const auto& [mode, series] : by_mode) {
-    if (Renewal(shape, dark, mode, made, origins, renewed).apply(series, most_frames)) {
+  for (auto& [mode, series] : frames.by_mode) {
+    if (Renewal(shape, dark, mode, made, origins, renewed).apply(series, frames.most_frames)) {
       renewed.noise_in_high_gain = mode == 1;
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -15,6 +16,24 @@ namespace trainline {
 // even steps, because it may have a series of trains for each stage.
 unsigned most_stage_dark_trains(const Shape& shape);
 
+// One module's dark frames, by gain mode and cell. A cell's frames are added up once their sums are
+// smaller than they, so a long dark run takes no more memory than a short one.
+class StageFrames {
+ public:
+  // A JUNGFRAU's frames tell their stage themselves.
+  StageFrames(const Shape& shape, unsigned agipd_stage);
+  ~StageFrames();
+
+  // It keeps no view of the raw piece. Throws if that is malformed.
+  void add(const Bytes& piece);
+
+  struct State;
+  [[nodiscard]] State& state() { return *state_; }
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
 struct StageDark {
   std::span<const Bytes> pieces;  // The module's raw pieces.
   unsigned agipd_stage = 0;       // A JUNGFRAU's frames tell their stage themselves.
@@ -23,6 +42,7 @@ struct StageDark {
   std::span<const float> relative_gain;  // Empty for 1.
   RunId earlier_run{};
   std::vector<ConstantsPart> earlier_parts;
+  StageFrames* before = nullptr;  // Those of the pieces that came before `pieces`. It uses them up.
 };
 
 struct RenewedConstants {

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "catalog/catalog.h"
+#include "config/config.h"
+#include "protocol/survey/range_reader.h"
+
+namespace trainline {
+
+// Gets the constants of one dark run that a storage node lacks. Of a module's holders, only one
+// computes new constants, and the others copy them once the catalog has their digest. If that
+// takes too long, each computes its own, which gives the same bytes.
+class ConstantsSupply : public std::enable_shared_from_this<ConstantsSupply> {
+ public:
+  // No piece if they could be neither copied nor computed. The record is set if they were computed.
+  using Done = std::function<void(std::optional<Piece>, std::optional<ModuleConstants>)>;
+
+  ConstantsSupply(Host& host, const Config& config, const Catalog& catalog, RangeReader& reader,
+                  RunId dark_run)
+      : host_(host), config_(config), catalog_(catalog), reader_(reader), dark_run_(dark_run) {}
+
+  // `placement` gives this node the module. It may call `done` at once.
+  void get(unsigned module, const Placement& placement, Done done);
+  // Call often, until every `done` has been called.
+  void advance();
+
+ private:
+  struct Want {
+    Done done;
+    StorageSet holders;
+    unsigned home = 0;
+    Instant compute_at = Instant::max();
+    bool is_copying = false;
+    bool is_computing = false;  // Or it waits for the memory.
+  };
+
+  void advance(unsigned module);
+  [[nodiscard]] unsigned maker_of(const Want& want);
+  void copy(unsigned module, Digest digest, StorageSet from);
+  void compute(unsigned module);
+  void compute_some();
+  void finish(unsigned module, std::optional<Piece> piece, std::optional<ModuleConstants> record);
+
+  Host& host_;
+  const Config& config_;
+  const Catalog& catalog_;
+  RangeReader& reader_;
+  RunId dark_run_;
+  std::map<unsigned, Want> wants_;  // By module.
+  std::deque<unsigned> to_compute_;
+  std::size_t computing_ = 0;
+};
+
+}  // namespace trainline
