@@ -52,7 +52,7 @@ void ConstantsSupply::advance(unsigned module) {
   if (want.is_copying) return;
   const unsigned maker = maker_of(want);
   if (const Digest digest = dark->constants[module].digest; digest.size != 0) {
-    copy(module, digest, StorageSet::only(maker));
+    if (has_room_for(digest.size)) copy(module, digest, StorageSet::only(maker));
   } else if (maker == host_.self().index) {
     compute(module);
   }
@@ -83,11 +83,18 @@ void ConstantsSupply::compute(unsigned module) {
   compute_some();
 }
 
-void ConstantsSupply::compute_some() {
+std::uint64_t ConstantsSupply::memory_for_each() const {
   const Run* dark = catalog_.find(dark_run_);
-  const std::uint64_t each = dark == nullptr ? 0 : memory_to_calibrate(*dark);
-  while (!to_compute_.empty() &&
-         (computing_ == 0 || (computing_ + 1) * each <= config_.hall.storage_memory_bytes)) {
+  return dark == nullptr ? 0 : memory_to_calibrate(*dark);
+}
+
+bool ConstantsSupply::has_room_for(std::uint64_t bytes) const {
+  return computing_ == 0 ||
+         computing_ * memory_for_each() + bytes <= config_.hall.storage_memory_bytes;
+}
+
+void ConstantsSupply::compute_some() {
+  while (!to_compute_.empty() && has_room_for(memory_for_each())) {
     const unsigned module = to_compute_.front();
     to_compute_.pop_front();
     if (!wants_.contains(module)) continue;

@@ -43,6 +43,8 @@ class ConstantsSupply : public std::enable_shared_from_this<ConstantsSupply> {
   [[nodiscard]] unsigned maker_of(const Want& want);
   void copy(unsigned module, Digest digest, StorageSet from);
   void compute(unsigned module);
+  [[nodiscard]] std::uint64_t memory_for_each() const;
+  [[nodiscard]] bool has_room_for(std::uint64_t bytes) const;
   void compute_some();
   void finish(unsigned module, std::optional<Piece> piece, std::optional<ModuleConstants> record);
 

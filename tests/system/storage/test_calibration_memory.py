@@ -1,4 +1,4 @@
-"""A storage node computes no more modules' constants at once than its memory allows."""
+"""What a storage node holds while it computes constants."""
 
 from storage.test_full_disks import MB
 
@@ -13,11 +13,12 @@ def memory_for_a_dark_run(rig, rows):
         pids = [hall.pids[node] for node in hall.spec.nodes("storage")]
         return max(it.peak_bytes() for it in hall.processes() if it.pid in pids)
 
-    hall.take_dark(20)
+    for _ in range(2):  # From the second on, a dark run also holds the constants that it renews.
+        hall.take_dark(20)
     before = peak_bytes()
     hall.record_when_ready("--dark", "--trains", 200).wait()
     return peak_bytes() - before
 
 
-def test_a_node_with_little_memory_holds_one_modules_dark_trains_at_a_time(rig):
-    assert memory_for_a_dark_run(rig, rows=256) < 40 * MB
+def test_a_long_dark_run_takes_no_more_memory_than_a_short_one(rig):
+    assert memory_for_a_dark_run(rig, rows=1024) < 15 * MB
