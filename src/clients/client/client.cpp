@@ -1,4 +1,5 @@
 #include "client/client.h"
+#include "catalog/run_queue.h"
 
 #include <fmt/format.h>
 
@@ -245,7 +246,8 @@ Run Client::start_run(const RunRequest& request) const {
                      .geometry = present.geometry,
                      .labels = checked(request.labels.applied_to({})),
                      .pulses = request.pulses,
-                     .audited_per_million = per_million_of(also_keep)};
+                     .audited_per_million = per_million_of(also_keep),
+                     .may_queue = request.may_queue};
   choose_sources(present, request, start);
   RunId started{};
   call.perform_for_good({session.sync(kChangePatience), await_constants_step(session, start),
@@ -259,7 +261,9 @@ std::optional<Run> Client::stop_run(std::optional<RunId> run) const {
   RunId stopped{};
   call.perform_for_good({session.sync(kChangePatience), stop_step(session, run, stopped),
                          session.catch_up(kReadPatience)});
-  return stopped == RunId{} ? std::nullopt : std::optional(session.run(stopped));
+  if (stopped == RunId{}) return std::nullopt;
+  return run ? session.run(stopped)
+             : head_of_stopped_queue(session.catalog(), session.run(stopped));
 }
 
 std::optional<ConstantsReport> Client::constants() const {
@@ -387,6 +391,14 @@ Run Client::edit_labels(RunId run, const SomeLabels& labels) const {
   return call.session.run(run);
 }
 
+void Client::add_steps(RunId run, std::uint32_t number, const std::vector<ScanStep>& steps) const {
+  require_no_track(run);
+  require_operator(config_);
+  Call call(config_, watcher_);
+  call.perform_for_good(
+      {call.session.sync(kChangePatience), add_steps_step(call.session, {run, {}, number, steps})});
+}
+
 void Client::delete_run(RunId run, std::optional<RunUid> uid) const {
   require_no_track(run);
   require_operator(config_);
@@ -415,13 +427,12 @@ std::vector<SourceLedger> Client::source_ledgers(RunId run) const {
   return ledgers;
 }
 
-LedgerBlock Client::ledger_before(RunId run, TrainId end, std::uint64_t most) const {
-  LedgerBlock verdicts;
+LedgerRows Client::ledger_before(RunId run, TrainId end, std::uint64_t most) const {
+  LedgerRows rows;
   Call call(config_, watcher_, Call::Reach::storage_too);
   Session& session = call.session;
-  call.perform(
-      {session.sync(kReadPatience), ledger_before_step(session, run, end, most, verdicts)});
-  return verdicts;
+  call.perform({session.sync(kReadPatience), ledger_before_step(session, run, end, most, rows)});
+  return rows;
 }
 
 FetchReport Client::fetch(RunId run, const std::filesystem::path& folder,

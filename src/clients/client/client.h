@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "catalog/ledger_row.h"
 #include "client/error.h"
 #include "client/reports.h"
 #include "client/watcher.h"
@@ -28,6 +29,7 @@ struct RunRequest {
   // The percentage of all frames to keep whatever they hold. Nothing: 1 with spots, else 0.
   std::optional<double> also_keep;
   std::optional<std::vector<std::string>> sources;  // Nothing: all that are configured.
+  bool may_queue = false;  // While other runs have triggers to come, it begins right after them.
 };
 
 // What it leaves out stays as it is.
@@ -41,6 +43,10 @@ struct RetuneRequest {
   std::optional<std::uint32_t> spot_pixels;
   std::optional<double> spot_sigma;
   std::optional<double> spot_dispersion;
+  std::optional<double> spot_d_min;
+  std::optional<double> spot_d_max;
+  std::optional<double> ice_ring_width;
+  std::optional<std::vector<PixelArea>> spot_mask;  // It replaces the whole mask.
 };
 
 // The catalog after a recovery.
@@ -61,8 +67,8 @@ class Client {
 
   // Waits first for the constants of a dark run that has just ended, if the run would use them.
   [[nodiscard]] Run start_run(const RunRequest& request) const;
-  // Ends the triggers of the run that has some to come, if there is one. With `run`, only if it is
-  // that one.
+  // Ends the triggers of the run that has some to come, if there is one, and of those that are
+  // queued behind it. With `run`, only that one's.
   [[nodiscard]] std::optional<Run> stop_run(std::optional<RunId> run = std::nullopt) const;
   // Oldest first, without those that were deleted.
   [[nodiscard]] std::vector<Run> runs() const;
@@ -76,6 +82,8 @@ class Client {
   [[nodiscard]] RunSummary wait(RunId run) const;
   // Changes those that are given, and returns the run.
   [[nodiscard]] Run edit_labels(RunId run, const SomeLabels& labels) const;
+  // They follow the `number` steps that it has. It is harmless to repeat a call.
+  void add_steps(RunId run, std::uint32_t number, const std::vector<ScanStep>& steps) const;
   // Refused until the run has finished. Constants stay for as long as another run needs them.
   void delete_run(RunId run, std::optional<RunUid> uid = std::nullopt) const;
 
@@ -98,15 +106,15 @@ class Client {
   [[nodiscard]] Tuning tuning() const;
   [[nodiscard]] Tuning retune(const RetuneRequest& request) const;
 
-  // Gives `sink` each verdict once: those so far in train order, then with `follow` the rest in the
+  // Gives `sink` each row once: those so far in train order, then with `follow` the rest in the
   // order of decision until the run has them all.
   void ledger(RunId run, bool follow,
-              std::function<void(const RunSettings&, std::span<const Verdict>)> sink) const;
+              std::function<void(const RunSettings&, std::span<const LedgerRow>)> sink) const;
   // The verdicts so far of each of its further sources.
   [[nodiscard]] std::vector<SourceLedger> source_ledgers(RunId run) const;
-  // The run's last verdicts before train `end`, in train order: those of up to `most` train IDs.
+  // The run's last rows before train `end`, in train order: those of up to `most` train IDs.
   // It may be a track.
-  [[nodiscard]] LedgerBlock ledger_before(RunId run, TrainId end, std::uint64_t most) const;
+  [[nodiscard]] LedgerRows ledger_before(RunId run, TrainId end, std::uint64_t most) const;
 
   // Both wait for a run that is draining. Data that is missing is in the report; it is not an
   // error.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/damage.h"
 #include "catalog/homes.h"
 
 namespace trainline {
@@ -10,13 +11,26 @@ namespace trainline {
 namespace {
 
 void list_train(const Verdict& verdict, FileKey file, FileContents& contents) {
-  if (!verdict.saved()) return;
-  contents.trains.push_back(verdict.train);
-  if (verdict.time_quality != TimeQuality::scheduled) {
-    contents.times[verdict.train] = verdict.triggered_at;
+  const std::uint64_t step = contents.settings.beat.step;
+  for (const TrainId train : saved_trains(verdict, step)) {
+    // Blocks may interleave.
+    const bool is_next = contents.trains.empty() || contents.trains.back() < train;
+    contents.trains.insert(
+        is_next ? contents.trains.end() : std::ranges::upper_bound(contents.trains, train), train);
+    const BlockTrain own = verdict.at((train - verdict.train) / step);
+    if (own.time_quality == TimeQuality::scheduled) continue;
+    contents.times.emplace_hint(contents.times.end(), train, own.triggered_at);
   }
-  if (verdict.out_of_step.contains(file.part.index)) {
-    contents.unlisted.push_back(verdict.key(file.range, file.part));
+  if (verdict.block.count == 0) {
+    if (!verdict.saved() || !verdict.out_of_step.contains(file.part.index)) return;
+    const PieceKey key = verdict.key(file.range, file.part);
+    contents.unlisted.insert(std::ranges::upper_bound(contents.unlisted, key), key);
+    return;
+  }
+  for (const PieceStretch& stretch : stretches_of(verdict, file.part.index, step)) {
+    contents.stretches.insert(
+        std::ranges::upper_bound(contents.stretches, stretch.first(), {}, &PieceStretch::first),
+        stretch);
   }
 }
 
@@ -62,9 +76,11 @@ Share share_of_trains(const Catalog& catalog, RangeKey range, const Placement& p
     const std::vector<Segment>& segments = homes[module];
     const auto own = std::ranges::find(segments, node, &Segment::node);
     if (own == segments.end()) continue;
-    const std::size_t end = own + 1 == segments.end() ? ledger.size() : own[1].first;
+    const std::uint32_t end = own + 1 == segments.end() ? UINT32_MAX : own[1].first;
     FileContents contents = contents_of(catalog, range.run, {}, module);
-    for (const Verdict& verdict : ledger | std::views::take(end) | std::views::drop(own->first)) {
+    for (const Verdict& verdict : ledger) {
+      const std::uint32_t row = row_of(run, verdict.train);
+      if (row < own->first || row >= end) continue;
       list_train(verdict, {range, module_part(module)}, contents);
     }
     contents.segment = own - segments.begin();

@@ -26,12 +26,14 @@ class VerdictQueue {
   // The train has a verdict, or is to be built again.
   void remove(TrainKey train);
   void remove_closed(CatalogChange change);
+  void remove_closed(const Decide& by);
   // Those that the catalog would refuse because the tuning has changed.
   void remove_out_of_tune();
   void on_tick();
 
-  // Those that were added since the last call, and are still waiting.
-  std::vector<std::pair<TrainKey, ModuleSet>> take_news();
+  // Those that were added since the last call, and are still waiting. They last until the queue
+  // changes.
+  std::vector<std::pair<TrainKey, const Verdict*>> take_news();
   // Calls `visit` with each train and its verdict, which it may change.
   template <class Visit>
   void for_each(Visit&& visit) {
