@@ -103,8 +103,8 @@ struct Job : std::enable_shared_from_this<Job> {
     if (!added || only_exposure) return false;
     const Bytes& last = pieces.back();
     const auto index = read_piece_index(last.span(), last.size());
-    return index && !(all_fit(added_chunks, exposure_of(last)) &&
-                      all_fit(index->chunks, exposure_of(last)));
+    return index &&
+           !(all_fit(added_chunks, exposure_of(last)) && all_fit(index->chunks, exposure_of(last)));
   }
 
   // Sums cannot be taken apart.
@@ -324,7 +324,8 @@ struct Job : std::enable_shared_from_this<Job> {
                                                           : self->earlier_record.offsets_exposure;
           record.cells = self->cells_by_row(shape);
           // Frames in later gain stages are of no use until the first stage has pedestals.
-          record.dark_trains = has_dark_frames(shape, constants) ? self->added_trains + self->pieces.size() : 0;
+          record.dark_trains =
+              has_dark_frames(shape, constants) ? self->added_trains + self->pieces.size() : 0;
           const float noise = noise_level_in(shape, constants);
           if (record.dark_trains > 1 && !std::isnan(noise)) record.noise = noise;
           self->result.piece = {{constants_key(self->dark_run, self->module), record.digest},

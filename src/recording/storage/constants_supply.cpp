@@ -44,16 +44,14 @@ void ConstantsSupply::advance() {
 void ConstantsSupply::advance(unsigned module) {
   const Want& want = wants_.at(module);
   if (want.is_computing) return;
-  const Run* dark = catalog_.find(dark_run_);
-  if (dark == nullptr || dark->deleted || module >= dark->constants.size() ||
-      host_.now() >= want.compute_at) {
-    return compute(module);
-  }
+  if (host_.now() >= want.compute_at) return compute(module);
   if (want.is_copying) return;
+  const Run* dark = catalog_.find(dark_run_);
+  if (dark == nullptr || module >= dark->constants.size()) return finish(module, {}, {});
   const unsigned maker = maker_of(want);
   if (const Digest digest = dark->constants[module].digest; digest.size != 0) {
     if (has_room_for(digest.size)) copy(module, digest, StorageSet::only(maker));
-  } else if (maker == host_.self().index) {
+  } else if (maker == host_.self().index || dark->deleted) {
     compute(module);
   }
 }

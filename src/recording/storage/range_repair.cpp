@@ -356,24 +356,25 @@ void RangeRepair::note_leftovers(bool has_any) {
 void RangeRepair::get_constants(const PieceInfo& wanted) {
   ++gathering_;
   const unsigned module = wanted.key.part.index;
-  supply_->get(module, placement_,
-               [weak = weak_from_this(), wanted, module](const std::optional<Piece>& piece,
-                                                         std::optional<ModuleConstants> record) {
-                 const auto self = weak.lock();
-                 if (!self) return;
-                 const auto go_on = [self] {
-                   --self->gathering_;
-                   self->resume();
-                 };
-                 if (piece) {
-                   self->keep(*piece, std::move(record));
-                 } else if (is_beyond_calibrating(self->context_.catalog, self->range_.run, module)) {
-                   return self->look_for(wanted, go_on);
-                 } else {
-                   self->result_.obstacle = why_out_of_reach(wanted.key);
-                 }
-                 go_on();
-               });
+  supply_->get(
+      module, placement_,
+      [weak = weak_from_this(), wanted, module](const std::optional<Piece>& piece,
+                                                std::optional<ModuleConstants> record) {
+        const auto self = weak.lock();
+        if (!self) return;
+        const auto go_on = [self] {
+          --self->gathering_;
+          self->resume();
+        };
+        if (piece) {
+          self->keep(*piece, std::move(record));
+        } else if (is_beyond_calibrating(self->context_.catalog, self->range_.run, module)) {
+          return self->look_for(wanted, go_on);
+        } else {
+          self->result_.obstacle = why_out_of_reach(wanted.key);
+        }
+        go_on();
+      });
 }
 
 std::optional<std::vector<Command>> RangeRepair::take_early_proposals() {
@@ -454,7 +455,8 @@ bool RangeRepair::is_placed_anew() const {
 void RangeRepair::keep(const Piece& piece, std::optional<ModuleConstants> record) {
   ++storing_;
   bytes_in_hand_ += piece.info.digest.size;
-  context_.store.store(piece, [self = shared_from_this(), info = piece.info, record = std::move(record)](bool fsynced) {
+  context_.store.store(piece, [self = shared_from_this(), info = piece.info,
+                               record = std::move(record)](bool fsynced) {
     if (fsynced) {
       if (record) {
         self->result_.to_propose.emplace_back(

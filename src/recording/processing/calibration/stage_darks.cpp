@@ -70,7 +70,8 @@ unsigned stage_of_most(std::span<const std::uint16_t> frame) {
 }
 
 std::size_t bytes_of_sums(const Shape& shape) {
-  return shape.frame_pixels() * (sizeof(std::uint32_t) + 2 * shape.planes() * sizeof(std::uint64_t));
+  return shape.frame_pixels() *
+         (sizeof(std::uint32_t) + 2 * shape.planes() * sizeof(std::uint64_t));
 }
 
 // The frames of one cell in one gain mode.
