@@ -1,6 +1,10 @@
 """Trains that travel in blocks look to every reader as single ones do."""
 
+import json
+
+import archives
 import expect
+import h5py
 import numpy as np
 import pytest
 import science
@@ -8,6 +12,7 @@ from device_halls import trainline
 from extra_data import RunDirectory
 
 from trainline_check.judge.run import judge_run
+from trainline_check.judge.spots import is_audited
 from trainline_check.rig import faults
 
 BLOCK = 8
@@ -77,6 +82,30 @@ def test_a_run_is_stopped_followed_and_salvaged_without_a_node(rig, tmp_path):
     is_right(hall, run, tmp_path / f"out/r{run.run:04}")
 
 
+def test_the_pieces_alone_say_which_trains_they_have(rig, tmp_path):
+    hall = rig.start(rig.with_udp(rig.spec(**SIZES | {"rows": 64})), dark=False)
+    rig.emulate(hall, "--lose", 0.02)
+    run = hall.record_when_ready("--trains", 16 * BLOCK, "--processing", "raw")
+    run.wait()
+    hall.kill_everything()
+    folders = [hall.folders[node] for node in hall.spec.nodes("storage")]
+    for folder in folders:
+        for path in [*folder.glob("catalog*"), *folder.glob("runs/*/ledger*")]:
+            path.unlink()
+    reply = hall.cli("salvage", *folders, "--to", tmp_path / "out")
+    assert json.loads(reply.out)["unconfirmed_trains"] > 8 * BLOCK, reply
+    opens_right(hall, run, tmp_path / f"out/r{run.run:04}", range(run.first, run.last + 1))
+
+
+def test_a_freed_run_is_read_from_the_archive(rig, tmp_path):
+    hall, _ = archives.start(rig, **SIZES)
+    run = hall.record_when_ready("--trains", 150)
+    run.wait()
+    archives.free(hall, run.run)
+    assert hall.cli("verify", run.run).one()["freed_trains"] == 150
+    is_right(hall, run, run.fetch(tmp_path / "run"))
+
+
 def test_the_death_of_a_builder_and_a_storage_node_costs_no_train(rig):
     hall = rig.start(rig.spec(**SIZES))
     run = hall.record("--trains", 750)
@@ -101,10 +130,13 @@ def test_a_lost_packet_costs_one_module_of_one_train(rig, tmp_path):
 @pytest.mark.parametrize("keep", ["all", "hits"])
 def test_streams_and_counted_photons_agree_with_the_stored_run(rig, tmp_path, keep):
     hall = science.start(rig, dark=True, **SIZES)
-    with trainline.connect(hall.cli.config).stream(max_lag=60) as stream:
+    client = trainline.connect(hall.cli.config)
+    with client.stream(max_lag=60) as stream, client.stream(frames="hits", max_lag=60) as hits:
         run = science.record(hall, 100, "--keep", keep, *["--also-keep", 10] * (keep != "all"))
         streamed = sorted((stream.poll(60) for _ in range(100)), key=lambda it: it.id)
-    hall.cli("fetch", run["run"], tmp_path / "run").ok()
+        counts_of_hits = {it.id: len(it.data) for it in (hits.poll(60) for _ in range(100))}
+    found = science.result(science.fetch(hall, run, tmp_path / "run"), "hits")
+    assert [counts_of_hits[it.id] for it in streamed] == list(found)
     hall.cli("fetch", run["run"], tmp_path / "counts", "--as", "photons").ok()
     stored, counts = (trainline.open_run(tmp_path / name) for name in ("run", "counts"))
     assert tuple(it.id for it in streamed) == stored.trains == counts.trains
@@ -114,3 +146,21 @@ def test_streams_and_counted_photons_agree_with_the_stored_run(rig, tmp_path, ke
         assert np.array_equal(train.data, photons, equal_nan=True)
         counted = counts.frames(train.id, calibrated=True)
         assert np.allclose(counted, np.maximum(photons, 0), atol=1, equal_nan=True)
+
+
+@pytest.mark.parametrize("processing", ["photons", "offset"])
+def test_each_train_has_its_own_notes_and_originals(rig, tmp_path, processing):
+    hall = science.start(rig, dark=True, **SIZES)
+    run = science.record(hall, 50, "--keep", "spots", "--also-keep", 25, "--processing", processing)
+    hall.cli("fetch", run["run"], tmp_path / "run", *["--as", "photons"] * (processing == "offset"))
+    with h5py.File(next((tmp_path / "run").glob("*DA02*"))) as file:
+        reasons = file["INSTRUMENT/HLS_DAQ/RESULTS/0:output/results/frames/reason"][:]
+    truth = science.true_frames(hall, run)
+    frames = list(np.ndindex(reasons.shape))
+    audited = [(n, pulse) for n, pulse in frames if is_audited(run["first_train"] + n, pulse, 25)]
+    assert audited
+    for module in range(SIZES["modules"]):
+        with h5py.File(next((tmp_path / "run").glob(f"*AGIPD{module:02}-*.h5"))) as file:
+            (notes,) = file["REDUCTION/KEEP/HLS_DET_AGIPD1M-1/DET"].values()
+            assert np.array_equal(notes["frames/reason"], reasons.ravel())
+            assert np.array_equal(notes["audit/data"], [truth[n, module, it] for n, it in audited])
