@@ -65,6 +65,7 @@ struct StoredContents {
   std::uint8_t segment = 0;
   std::optional<SourceSpec> source;
   std::vector<PieceStretch> stretches;
+  std::uint32_t block_trains = 0;
 };
 
 // In the order of StoredContents.
@@ -75,7 +76,7 @@ auto stored_fields_of(auto& contents) {
                   run.trains_per_file, run.builders, run.storage, run.redundancy,
                   run.conversion.adu_per_photon, run.conversion.common_mode, contents.constants_crc,
                   contents.trains, run.detector_name, contents.unlisted, contents.segment,
-                  run.source, contents.stretches);
+                  run.source, contents.stretches, run.block_trains);
 }
 
 // Manifests of format 1 had a zero before the index.
