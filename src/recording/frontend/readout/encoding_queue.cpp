@@ -8,6 +8,9 @@ namespace {
 // A job pays for a wake-up and for new Huffman codes, and takes a few milliseconds.
 constexpr std::size_t kMostBytesInJob = 8 << 20;
 constexpr std::size_t kMostFramesInJob = 128;
+// Large jobs that run at once slow each other down, since they wait for memory, and all front-ends
+// of a machine have theirs at the same moment. So frames wait this long for a core that is at work.
+constexpr Duration kWaitForSameCore = 25ms;
 
 }  // namespace
 
@@ -26,10 +29,11 @@ std::optional<TrainKey> EncodingQueue::shed_beyond(std::size_t most) {
 }
 
 void EncodingQueue::run() {
-  while (jobs_ < Host::kMostEncoders) {
+  while (jobs_ < Host::kMostEncoders && needs_another_core()) {
     const std::shared_ptr<Job> job = next_job();
     if (!job) return;
     ++jobs_;
+    bytes_in_jobs_ += job->bytes;
     host_.offload(
         Host::Pool::encode,
         [job, encoder = job->places.front().first->encoder] {
@@ -38,10 +42,19 @@ void EncodingQueue::run() {
         [this, job](const std::exception_ptr& error) {
           if (error) std::rethrow_exception(error);  // It has run out of memory.
           --jobs_;
+          bytes_in_jobs_ -= job->bytes;
           finish(*job);
           run();
         });
   }
+}
+
+bool EncodingQueue::needs_another_core() const {
+  if (bytes_in_jobs_ < kMostBytesInJob / 2) return true;
+  const bool is_half_begun = begun_.back()->frames_begun < begun_.back()->frames.size();
+  if (!is_half_begun && waiting_.empty()) return false;
+  const Train& next = is_half_begun ? *begun_.back() : *waiting_.front();
+  return host_.now() - next.since >= kWaitForSameCore;
 }
 
 // The oldest with frames that are in no job.
@@ -73,6 +86,7 @@ std::shared_ptr<EncodingQueue::Job> EncodingQueue::next_job() {
     job->places.emplace_back(train, train->parts.size());
     train->parts.emplace_back();
     train->frames_begun += frames;
+    job->bytes += frames * train->encoder->recipe().shape.frame_bytes();
     room -= frames;
     if (room == 0) break;
   }

@@ -52,8 +52,10 @@ class EncodingQueue {
     std::vector<ReadFrames> stretches;
     std::vector<std::pair<std::shared_ptr<Train>, std::size_t>> places;  // Of each in its `parts`.
     std::vector<EncodedFrames> results;
+    std::size_t bytes = 0;
   };
 
+  [[nodiscard]] bool needs_another_core() const;
   [[nodiscard]] std::shared_ptr<Train> next_train();
   [[nodiscard]] std::shared_ptr<Job> next_job();
   void finish(Job& job);
@@ -64,6 +66,7 @@ class EncodingQueue {
   std::deque<std::shared_ptr<Train>> begun_;  // Only the last can have frames that are in no job.
   std::set<TrainKey> keys_;                   // Of both.
   int jobs_ = 0;
+  std::size_t bytes_in_jobs_ = 0;
 };
 
 }  // namespace trainline
