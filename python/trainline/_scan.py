@@ -29,13 +29,11 @@ class HallClock:
 
     def bounds(self) -> tuple[float, float]:
         """By how much it is ahead of `time.monotonic`, at least and at most."""
-        asked, wall = time.monotonic(), time.time()
+        asked, wall, read = time.monotonic(), time.time(), time.monotonic()
         if asked >= self._due:
-            ahead = _core.clock_ahead(self._hall._config)  # 0 if no front-end answers.
-            took = time.monotonic() - asked
-            if ahead:
-                self._bounds = wall + ahead - asked - took, wall + ahead - asked
-            self._due = asked + self._REST * took
+            if ahead := _core.clock_ahead(self._hall._config):  # None if no front-end answers.
+                self._bounds = wall + ahead[0] - read, wall + ahead[1] - asked
+            self._due = asked + self._REST * (time.monotonic() - asked)
         return self._bounds
 
 

@@ -456,10 +456,10 @@ class Detector:
         finally:
             if lack := self._writer.close():
                 warnings.warn(lack, stacklevel=1)
-        if self._short_steps:
+        if self._short_steps and not self._loss:
             warnings.warn(
-                f"{self._short_steps} steps of run {self.run.number} have fewer than "
-                f"{self._trains} trains, since no more were triggered in time",
+                f"in {self._short_steps} of the {self._steps} steps of run {self.run.number}, "
+                f"fewer than {self._trains} trains were triggered",
                 stacklevel=1,
             )
         self._warn_of_sources(self.run)

@@ -6,7 +6,7 @@
 #include "catalog/trigger_time.h"
 #include "catalog/unverified.h"
 #include "client/client.h"
-#include "client/nodes/status.h"
+#include "client/nodes/hall_clock.h"
 #include "client/runs/phase_report.h"
 #include "client/runs/run_facts.h"
 #include "client/runs/source_ledger.h"
@@ -108,19 +108,9 @@ std::map<std::string, std::vector<SourceRow>> source_ledgers(const Config& confi
   return all;
 }
 
-// By how many seconds the front-ends' clocks are ahead of this machine's, at most.
-double clock_ahead(const Config& config) {
-  StatusOptions options;
-  std::ranges::copy_if(config.nodes(), std::back_inserter(options.nodes),
-                       [](NodeId node) { return node.role == Role::frontend; });
-  const double asked = to_seconds(std::chrono::system_clock::now());
-  std::vector<double> times;
-  for (const NodeStatus& status : query_status(config, options)) {
-    if (status.answered()) times.push_back(status.fields.at("time"));
-  }
-  if (times.empty()) return 0;
-  std::ranges::sort(times);
-  return times[times.size() / 2] - asked;
+std::optional<std::pair<double, double>> clock_ahead(const Config& config) {
+  const auto ahead = hall_clock_ahead(config);
+  return ahead ? std::optional(std::pair(ahead->least, ahead->most)) : std::nullopt;
 }
 
 py::tuple fields(const RunSummary& summary) {

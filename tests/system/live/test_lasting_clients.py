@@ -131,7 +131,7 @@ def test_runs_from_the_console_and_a_notebook_have_the_edited_geometry(rig, tmp_
 
 CLOCK_AHEAD = """
 import sys, trainline
-print(trainline._core.clock_ahead(trainline._core.Config(sys.argv[1])))
+print(max(trainline._core.clock_ahead(trainline._core.Config(sys.argv[1])) or [0]))
 """
 
 

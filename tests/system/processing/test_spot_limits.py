@@ -13,7 +13,7 @@ ICE = (3.895, 3.669, 3.440, 2.671, 2.249, 2.072, 1.948, 1.918, 1.883)  # Its str
 def spacings(shape, distance_mm, pixel_mm):
     """d for each pixel of one module around the beam, at a wavelength of 1 Å."""
     rows, cols = np.indices(shape) + 0.5
-    across = np.hypot(rows - shape[0] / 2, cols - shape[1] / 2) * pixel_mm
+    across = np.hypot(rows - shape[0] / 2, cols - shape[1] / 2).clip(1e-6) * pixel_mm
     return 1 / (2 * np.sin(np.arctan(across / distance_mm) / 2))
 
 

@@ -179,6 +179,21 @@ def test_a_scan_that_does_not_await_verdicts_still_fails_if_its_run_is_stopped(r
     assert "stopped during the scan" in str(failure.value.__cause__ or failure.value)
 
 
+def test_a_lost_train_fails_a_scan_that_has_gone_on(rig):
+    from trainline.bluesky import Detector
+
+    beam = TaggedDetector(rig, buffer_s=1)
+    detector = Detector(trainline.connect(beam.hall.cli.config), 4, await_verdicts=False)
+
+    def lose_every_third(_):
+        beam.is_lost = lambda trigger, module: trigger % 3 == 0
+
+    with pytest.raises(Exception) as failure:
+        play(detector, count([detector], 2), lose_every_third)
+    assert "was lost" in str(failure.value.__cause__ or failure.value)
+    assert len(detector.run.steps()) == 2
+
+
 def test_queued_runs_leave_out_no_trigger_and_end_with_one_stop(rig):
     hall = science.start(rig, modules=1)
     notebook = trainline.connect(hall.cli.config)

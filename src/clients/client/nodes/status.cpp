@@ -1,7 +1,10 @@
 #include "client/nodes/status.h"
 
 #include <algorithm>
+#include <functional>
+#include <iterator>
 
+#include "client/nodes/hall_clock.h"
 #include "client/nodes/status_probe.h"
 #include "config/addresses.h"
 #include "config/fingerprint.h"
@@ -41,7 +44,10 @@ void require_own_hall(const Config& config) {
   }
 }
 
-std::vector<NodeStatus> query_status(const Config& config, const StatusOptions& options) {
+namespace {
+
+// Asks the nodes, and gives what `read` makes of the probe.
+auto ask_nodes(const Config& config, const StatusOptions& options, auto read) {
   StatusProbe* listener = nullptr;
   SocketHost host(
       config, SocketHost::new_client(),
@@ -61,7 +67,28 @@ std::vector<NodeStatus> query_status(const Config& config, const StatusOptions& 
   } else {
     host.run(probe);
   }
-  return probe.statuses();
+  return std::invoke(read, probe);
+}
+
+}  // namespace
+
+std::vector<NodeStatus> query_status(const Config& config, const StatusOptions& options) {
+  return ask_nodes(config, options, &StatusProbe::statuses);
+}
+
+std::optional<StatusProbe::Skew> hall_clock_ahead(const Config& config) {
+  StatusOptions options;
+  std::ranges::copy_if(config.nodes(), std::back_inserter(options.nodes),
+                       [](NodeId node) { return node.role == Role::frontend; });
+  std::vector<double> least, most;
+  for (const auto& [node, skew] : ask_nodes(config, options, &StatusProbe::skews)) {
+    least.push_back(skew.least);
+    most.push_back(skew.most);
+  }
+  if (least.empty()) return std::nullopt;
+  std::ranges::sort(least);
+  std::ranges::sort(most);
+  return StatusProbe::Skew{least[least.size() / 2], most[most.size() / 2]};
 }
 
 }  // namespace trainline

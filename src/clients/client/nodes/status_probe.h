@@ -25,6 +25,13 @@ class StatusProbe final : public Node {
 
   [[nodiscard]] std::vector<NodeStatus> statuses() const;
 
+  // How far a node's clock can be ahead of ours, in seconds, given how long its answer took.
+  struct Skew {
+    double least = 0;
+    double most = 0;
+  };
+  [[nodiscard]] std::map<NodeId, Skew> skews() const;
+
  private:
   struct Exchange {
     Instant deadline{};
@@ -34,15 +41,9 @@ class StatusProbe final : public Node {
     std::optional<std::string> refusal;
     nlohmann::json trace;  // If the order was a TraceRequest.
   };
-  // How far a node's clock can be ahead of ours, in seconds, given how long its answer took.
-  struct Skew {
-    double least = 0;
-    double most = 0;
-  };
 
   void finish_if_none_is_awaited();
   [[nodiscard]] NodeStatus judge(NodeId node) const;
-  [[nodiscard]] std::map<NodeId, Skew> skews() const;
   void warn_of_clocks(std::vector<NodeStatus>& statuses) const;
 
   Host& host_;
