@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
 #include <ranges>
 
 #include "base/overloaded.h"
@@ -44,6 +45,12 @@ Claim stored_claim(TrainKey train, const Verdict& verdict, unsigned module) {
           .whole = static_cast<std::uint8_t>((present - thinned).size())};
 }
 
+std::size_t trains_in(VerdictQueue& verdicts) {
+  std::size_t trains = 0;
+  verdicts.for_each([&](TrainKey /*train*/, const Verdict& verdict) { trains += verdict.trains(); });
+  return trains;
+}
+
 std::vector<TrainTimes> times_under_way(OpenAttempts& attempts) {
   constexpr std::size_t kMost = 2;
   std::vector<TrainTimes> times;
@@ -77,7 +84,7 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                      report.builder.storage_waits = timer_.take_waits();
                      report.builder.under_way = times_under_way(attempts_);
                      if (admission_.is_draining())
-                       report.duty = open_trains() == 0 ? Duty::drained : Duty::draining;
+                       report.duty = open_blocks() == 0 ? Duty::drained : Duty::draining;
                    }}),
       receiver_(host, config.network, 0),
       reader_(host, receiver_, config.hall.storage),
@@ -209,7 +216,7 @@ Duration Builder::on_tick() {
   tend_attempts();
   if (host_.now() - claimed_ >= context_.times.renewal) send_claims();
   if (mirror_.catalog().open_runs().empty()) analyst_.rest();
-  if (open_trains() == 0 && host_.now() >= quoted_busy_until_ && constants_.is_done() &&
+  if (open_blocks() == 0 && host_.now() >= quoted_busy_until_ && constants_.is_done() &&
       !desk_.wants_alignment()) {
     admission_.on_rest();
     return mirror_.rest();
@@ -268,8 +275,8 @@ void Builder::describe(nlohmann::json& status) {
   status.update({{"ready", mirror_.is_ready()},
                  {"stalled", is_own_fault},
                  {"warnings", warnings},
-                 {"drained", open_trains() == 0},
-                 {"open_trains", open_trains()},
+                 {"drained", open_blocks() == 0},
+                 {"open_trains", attempts_.trains() + trains_in(verdicts_)},
                  {"assembling_trains", attempts_.load().assembling},
                  {"reserved_bytes", attempts_.load().reserved},
                  {"memory_bytes", config_.hall.builder_memory_bytes},
@@ -343,7 +350,7 @@ void Builder::receive(unsigned module, const Offer& offer) {
     }
     begin_attempt(*run, offer.train, offer.kind == Offer::Kind::copy);
     attempts_.note_keep(offer.keep);
-    ++accepted_;
+    accepted_ += std::max(offer.train.count, 1U);
     log_.note_step(offer.train, offer.kind == Offer::Kind::copy ? "began to take a copy"
                                                                 : "began to take it in");
     update(offer.train, [&](Attempt& attempt) { attempt.on_offer(module, offer); });

@@ -55,7 +55,7 @@ class Builder : public Node {
   [[nodiscard]] bool stalled();
   [[nodiscard]] bool is_behind();
   [[nodiscard]] unsigned modules() const { return config_.detector.shape.modules; }
-  [[nodiscard]] std::size_t open_trains() const {
+  [[nodiscard]] std::size_t open_blocks() const {
     return attempts_.all().size() + verdicts_.size();
   }
   void repeat_stored_claims(unsigned module);
