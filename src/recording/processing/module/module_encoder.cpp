@@ -1,14 +1,17 @@
 #include "processing/module/module_encoder.h"
 
 #include <algorithm>
+#include <array>
 #include <iterator>
 
 #include "base/crc.h"
 #include "base/fields.h"
 #include "base/stream_copy.h"
 #include "processing/calibration/constants.h"
+#include "processing/calibration/light_sums.h"
 #include "processing/calibration/stage_correction.h"
 #include "processing/codec/chunk_decoder.h"
+#include "processing/plain/plain_encoder.h"
 #include "processing/reading/calibrator.h"
 #include "processing/spots/frame_notes.h"
 #include "processing/spots/spot_finder.h"
@@ -51,7 +54,7 @@ struct Basis {
 
 std::uint32_t ModuleRecipe::basis() const {
   Basis all{form, constants_crc, conversion};
-  if (constants_crc) {
+  if (constants_crc || shape.counts_photons) {
     all.lit_photons = tuning.lit_photons;
     all.regions = tuning.regions;
     all.spots_on = spots_on;
@@ -72,7 +75,20 @@ ModuleRecipe ModuleRecipe::unjudged() const {
           .judges = false};
 }
 
+void list_spots(FoundSpots found, const ModuleRecipe& recipe, unsigned position,
+                FrameSummary& summary) {
+  summary.doubt = found.doubt;
+  summary.spot_count = found.spots.size();
+  keep_strongest(found.spots, most_listed_spots(recipe.shape));
+  summary.spots = std::move(found.spots);
+  for (Spot& spot : summary.spots) {
+    spot.position = position;
+    spot.module = recipe.module;
+  }
+}
+
 struct ModuleEncoder::Tools {
+  std::optional<PlainEncoder> plain;  // It then does all the work.
   std::optional<Corrector> corrector;
   std::optional<SpotSearch> spots;
 };
@@ -88,9 +104,13 @@ class ModuleEncoder::Job {
   void add(const ReadFrames& stretch, EncodedFrames& out, std::span<std::int16_t> corrected = {}) {
     const std::size_t pixels = corrected.empty() ? 0 : recipe_.shape.frame_pixels();
     unsigned position = stretch.first;
-    for (const auto& [words, cell, mode] : stretch.frames) {
-      frames_.push_back({stretch.train, position, words.span(), cell, mode,
-                         corrected.subspan(position * pixels, pixels), &out});
+    for (const ReadFrame& frame : stretch.frames) {
+      if (tools_.plain) {
+        tools_.plain->add(frame, position, encodes_, out);
+      } else {
+        frames_.push_back({stretch.train, position, frame.words.span(), frame.cell, frame.mode,
+                           corrected.subspan(position * pixels, pixels), &out});
+      }
       ++position;
     }
   }
@@ -122,6 +142,7 @@ class ModuleEncoder::Job {
     const bool stores_photons = recipe_.form == Processing::photons;
     const std::size_t pixels = recipe_.shape.frame_pixels();
     thread_local Bytes counts;
+    std::array<Light, kFramesTogether> lights;
     raw_.clear();
     summaries_.assign(frames.size(), {});
     for (std::size_t i = 0; i < frames.size(); ++i) {
@@ -133,7 +154,7 @@ class ModuleEncoder::Job {
         raw_.back().photons =
             room_in<std::uint16_t>(counts, frames.size() * pixels).subspan(i * pixels, pixels);
       }
-      if (!stores_photons) encode(frame, frame.words, summaries_[i]);
+      if (!stores_photons) encode_and_sum_light(frame, raw_.back(), lights.at(i), summaries_[i]);
     }
     const std::vector<FrameSums> sums =
         tools_.corrector ? tools_.corrector->correct_together(raw_) : std::vector<FrameSums>{};
@@ -176,18 +197,24 @@ class ModuleEncoder::Job {
     summary.is_unmeasured = !corrector.fits(pulse.cell, frame.mode) ||
                             (maps && maps->is_mostly_blind(recipe_.shape, pulse.cell, frame.mode));
     if (summary.is_unmeasured || !tools_.spots) return;
-    FoundSpots found = tools_.spots->find(frame.words, pulse, frame.mode, sums, counts);
-    summary.doubt = found.doubt;
-    summary.spot_count = found.spots.size();
-    keep_strongest(found.spots, most_listed_spots(recipe_.shape));
-    summary.spots = std::move(found.spots);
-    for (Spot& spot : summary.spots) {
-      spot.position = frame.position;
-      spot.module = recipe_.module;
-    }
+    list_spots(tools_.spots->find(frame.words, pulse, frame.mode, sums, counts), recipe_,
+               frame.position, summary);
   }
 
-  void encode(const Frame& frame, std::span<const std::byte> words, FrameSummary& summary) {
+  void encode_and_sum_light(const Frame& frame, RawFrame& raw, Light& light,
+                            FrameSummary& summary) {
+    if (!encodes_ || !tools_.corrector || !raw.corrected.empty() || !raw.photons.empty() ||
+        !tools_.corrector->goes_by_light(raw.position)) {
+      return encode(frame, frame.words, summary);
+    }
+    raw.light = &light;
+    encode(frame, frame.words, summary, [&](std::size_t first, std::size_t count) {
+      light.add(tools_.corrector->light_in(raw.words, raw.position, first, count));
+    });
+  }
+
+  void encode(const Frame& frame, std::span<const std::byte> words, FrameSummary& summary,
+              const ChunkEncoder::OnTile& on_tile = {}) {
     if (!encodes_) return;
     if (frame.out != out_) end_segment(gathered_);
     out_ = frame.out;
@@ -197,7 +224,7 @@ class ModuleEncoder::Job {
     Chunk chunk{.position = frame.position, .named_cell = frame.cell, .mode = frame.mode};
     if (!recipe_.pulses.empty()) chunk.pulse = pulse_at(recipe_.pulses, frame.position);
     chunk.size = encoder_.encode(words, owner_.offsets_for(recipe_.form, chunk.row()),
-                                 segment_.subspan(gathered_));
+                                 segment_.subspan(gathered_), on_tile);
     summary.bytes = chunk.size;
     summary.crc = crc32c(segment_.subspan(gathered_, chunk.size));
     out_->chunks.push_back(chunk);
@@ -241,7 +268,8 @@ ModuleEncoder::ModuleEncoder(ModuleRecipe recipe, Bytes constants)
     : recipe_(std::move(recipe)),
       constants_(recipe_.constants_crc ? std::move(constants) : Bytes{}),
       basis_(recipe_.basis()),
-      is_calibrated_(!constants_.empty() && has_dark_frames(recipe_.shape, constants_)) {
+      is_calibrated_(constants_.empty() ? recipe_.shape.counts_photons
+                                        : has_dark_frames(recipe_.shape, constants_)) {
   check(constants_.empty() != recipe_.constants_crc.has_value() &&
             (recipe_.form == Processing::raw || !constants_.empty()),
         "a recipe has its constants");
@@ -257,6 +285,7 @@ std::size_t ModuleEncoder::segment_bytes(const Shape& shape) {
 const ModuleEncoder::Tools& ModuleEncoder::tools() const {
   std::call_once(tools_made_, [this] {
     auto tools = std::make_unique<Tools>();
+    if (!recipe_.shape.takes_constants()) tools->plain.emplace(recipe_);
     if (recipe_.judges && !constants_.empty()) {
       const Corrector& corrector =
           tools->corrector.emplace(recipe_.shape, recipe_.module, constants_, recipe_.form,
@@ -330,6 +359,12 @@ std::optional<std::vector<ReadFrame>> ModuleEncoder::decode(const ModulePiece& p
 
   const std::size_t words = recipe_.shape.frame_words();
   std::vector<ReadFrame> frames(chunks.size());
+  if (!recipe_.shape.takes_constants()) {
+    std::ranges::transform(chunks, frames.begin(), [&](const Chunk& it) {
+      return ReadFrame{{}, it.named_cell, it.mode, piece.bytes.slice(it.offset, it.size)};
+    });
+    return frames;
+  }
   const auto take = [&](std::size_t at, Planes planes) {
     const Chunk& chunk = chunks[at];
     frames[at] = {{}, chunk.named_cell, chunk.mode};
