@@ -63,6 +63,28 @@ The same trimming lets a run stop at any ID, also within a block that is already
 | Turns of the builders | By train number | By cell, plus the block's offset in it, or slow triggers would all go to one builder |
 | Proof of step | For each train | The offer has each train's counter and stamp |
 
+## In the builder
+
+A block's fragment has a summary for each train, since its trains may differ in form and tuning. The builder takes it in as one piece, and measures each train in that piece without a copy. It makes the piece anew only if a train must be encoded again, or frames are dropped.
+
+**The proof of step** was the cost to remove. I first meant to send only each train's counter and stamp. But then a block in which anything is odd could not be judged as its trains would have been singly. So the offer has every train's whole evidence, each as its changes to the one before, and the builder can always fall back on the full proof.
+
+It spares that proof only inside a stretch whose first and last trains it has proved. Proving just the two ends would not do: a spurious trigger in place of a real one undoes itself before the block ends. So every interval in between is compared too. A test holds the outcome to that of the full proof, train by train, under random slips and gaps.
+
+| 18 modules, 256 steady trains, built at -O1 on a busy machine | Each train by itself | As a block |
+|---|---|---|
+| Full proofs | 256 | 2 |
+| CPU for a train, in three runs | 45, 51 and 55 µs | 4.0, 4.4 and 5.2 µs |
+| Remembered trains that a module sends for each | 11 | 5 |
+
+The first version spared proofs only while all modules were in step. One slipped counter would then have cost two cores at 40 kHz, for as long as it lasted. Now a module that is out of step at both ends, and keeps pace, counts as out of step in between. Modules without timestamps, and uneven triggers, still need the full proof for each train.
+
+**Gaps delay the first byte.** A piece must say what is missing, for adoption. So a block waits for every module's answer before any piece leaves, as trains of real detectors always have.
+
+**Which attempt has more** still goes by a count of modules. A module whose front-end has let go of some of the block's trains does not count. So such an attempt gives way to one that took them in time.
+
+At 5 kHz, with blocks of 128 and the same build, the builders spent 5.3 µs on each module's train. The kernel took 41% of that, the allocator and the rest of libc 17%, and joining checksums 6%.
+
 ## Not settled
 
 - With single triggers in a hall for 40 kHz, a range of 256 cells can have 262,144 verdicts, which stay in the catalog until it is sealed. Ranges must also end by time, or by their number of verdicts.

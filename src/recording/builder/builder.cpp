@@ -47,7 +47,8 @@ Claim stored_claim(TrainKey train, const Verdict& verdict, unsigned module) {
 
 std::size_t trains_in(VerdictQueue& verdicts) {
   std::size_t trains = 0;
-  verdicts.for_each([&](TrainKey /*train*/, const Verdict& verdict) { trains += verdict.trains(); });
+  verdicts.for_each(
+      [&](TrainKey /*train*/, const Verdict& verdict) { trains += verdict.trains(); });
   return trains;
 }
 
