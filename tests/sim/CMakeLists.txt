@@ -186,6 +186,10 @@ plant_bug(dropped_gap recording/builder/missing_trains.cpp
   "all_.push_back({gap.trains,"
   "if (gap.trains.offset == 0) all_.push_back({gap.trains,"
   "has no frames of module" --blocks --triggers)
+plant_bug(slip_inside_a_block recording/builder/block_step.cpp
+  "offered.evidence.whole(*place)"
+  "offered.evidence.whole(0)"
+  "mixes triggers" --blocks --triggers)
 plant_bug(untrimmed_block recording/catalog/rules/verdicts.cpp
   "run->closed_in(verdict.train_key(run->id))"
   "run->closed_in({run->id, verdict.train, run->has_verdict(verdict.train) || run->last_of(verdict) > run->last.value_or(kNoHorizon) ? verdict.block.count : 0})"
