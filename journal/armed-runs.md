@@ -39,4 +39,20 @@ Debian's bitshuffle exists only as a Python package that needs OpenMPI's libhdf5
 The corrector and the deflate coder are written for 16-bit words, in three vector widths. Making them generic would have cost the main detector's speed, or multiplied that code.
 So other frames have a short path of their own, `processing/plain`: ISA-L's deflate on shuffled bytes, which h5py reads with no plugin, and one pass for a counter's sums. Only the spot finder is shared, through counts narrowed to 16 bits.
 
-The receiver checks a `bslz4` chunk's framing, and does not decode it. That is left to the pool of threads that judges it.
+The receiver checks a `bslz4` chunk's framing, and does not decode it. That is left to the pool of threads that judges it, and an image that fails there is lost rather than stored.
+
+## Figures
+
+The machine was shared and busy, so only the ratios count.
+
+| 6,000 real messages of 0.52 MB over loopback, taken in turn | GB/s |
+|---|---|
+| A bare ZeroMQ loop | 1.38, 1.13, 0.89, 0.84 |
+| The source, with parsing, polled as a front-end does | 1.05, 1.01, 0.80, 0.79 |
+
+That is 76% to 94%, while the load rose. A whole hall on that machine judged and stored a burst of 1,200 of those messages at 370 a second, or 450 in blocks of 16: 1.2 to 1.4 GB/s of pixels.
+
+## What other programs did
+
+- DIALS 3 refuses uint32 frames unless the master file has `bit_depth_readout` 32. With a depth of 8 or 16 it masks the type's maximum less one, which is a valid count, so only uint32 gets the field.
+- libhdf5 1.10 leaves an error on its stack when it closes a file whose optional filter is absent. If the thread then ends, the program prints `infinite loop closing library` as it exits.

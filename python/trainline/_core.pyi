@@ -185,6 +185,7 @@ def start_run(
     also_keep: float | None,
     sources: list[str] | None,
     queue: bool,
+    first_train: int | None,
     /,
 ) -> Run: ...
 def add_steps(

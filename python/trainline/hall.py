@@ -132,6 +132,7 @@ class Hall:
         sources: Iterable[str] | None = None,
         metadata: Mapping[str, Any] | None = None,
         queue: bool = False,
+        first_train: int | None = None,
     ) -> Run:
         """Without `trains`, the run lasts until `stop_run`.
 
@@ -140,9 +141,12 @@ class Hall:
         `sources` are those of the `[[sources]]` to record: by default all, or none in a dark run.
         `metadata` are free keys, with any values that JSON can hold.
         With `queue`, if runs have triggers to come, it begins on the trigger after their last.
+        `first_train` is the ID for the first image of a detector that gives no IDs.
         """
         if trains is not None and not 1 <= trains <= 10**9:
             raise Invalid("a run has from 1 to 1,000,000,000 trains")
+        if first_train is not None and not 1 <= first_train < 2**64:
+            raise Invalid(f"{first_train} is not a train ID")
         labels = labels_of(sample, proposal, comment, metadata)
         ids, in_cells = pulse_list("pulses", pulses), pulse_list("cells", cells)
         chosen = None if sources is None else _names(sources)
@@ -158,6 +162,7 @@ class Hall:
             also_keep,
             chosen,
             queue,
+            first_train,
         )
         return Run._of(self._config, run)
 

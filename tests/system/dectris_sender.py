@@ -49,11 +49,14 @@ def packed(frame, algorithm):
         return dataset.id.read_direct_chunk((0, 0))[1]
 
 
-def matrix(frame, algorithm=None):
+def matrix(frame, algorithm=None, is_spoiled=False):
     content = frame.tobytes()
     if algorithm:
         modifier = 0 if algorithm == "lz4" else frame.itemsize
-        content = Tag(56500, [algorithm, modifier, packed(frame, algorithm)])
+        chunk = packed(frame, algorithm)
+        if is_spoiled:  # Its framing stays right.
+            chunk = chunk[:16] + b"\xff" * 40 + chunk[56:]
+        content = Tag(56500, [algorithm, modifier, chunk])
     return Tag(40, [list(frame.shape), Tag(ARRAY_TAGS[frame.dtype.name], content)])
 
 

@@ -27,6 +27,9 @@ class Handle {
   Handle& operator=(Handle&&) = delete;
   ~Handle() {
     if (id_ != H5I_INVALID_HID) H5Idec_ref(id_);
+    // Closing a file whose filter is absent succeeds, and yet leaves an error. If its thread ends
+    // with that, libhdf5 complains as the program exits.
+    H5Eclear2(H5E_DEFAULT);
   }
   // Unlike the destructor, reports what could not be written.
   void close() { checked(H5Idec_ref(std::exchange(id_, H5I_INVALID_HID))); }

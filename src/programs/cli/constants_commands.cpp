@@ -19,6 +19,8 @@ Exit print(const Invocation& invocation, const std::optional<ConstantsReport>& c
     print_now(
         fmt::format("Constants {}.\n{}", constants_text(*constants), constants_table(*constants)));
     for (const std::string& line : constants_warnings(*constants, true)) print_now(line + "\n");
+  } else if (!invocation.config().detector.shape.takes_constants()) {
+    print_now("This detector takes no constants.\n");
   } else {
     print_now("No constants are in use. Take a dark run with `trainline run start --dark`.\n");
   }

@@ -44,6 +44,9 @@ Exit write_pixels(const DetectorConfig& detector, const FramesOptions& options) 
   if (options.module >= detector.shape.modules) {
     return complain(Exit::usage, fmt::format("--module must be below {}", detector.shape.modules));
   }
+  if (!detector.shape.takes_constants() && detector.source != DetectorConfig::Source::replay) {
+    return complain(Exit::usage, "only detector.source = \"replay\" has such frames to write");
+  }
   if (isatty(STDOUT_FILENO) != 0) {
     return complain(Exit::usage, "the output is binary: send it to a file or a pipe");
   }
@@ -63,11 +66,11 @@ Exit write_pixels(const DetectorConfig& detector, const FramesOptions& options) 
 
 const Registration kFrames([](Commands& commands) {
   const auto options = std::make_shared<FramesOptions>();
-  CLI::App& command = commands.add(
-      "frames", "Write a module's source frames to stdout as uint16; with --json, list the hits",
-      [options](const Invocation& in) {
-        return (in.json ? print_hits : write_pixels)(in.config().detector, *options);
-      });
+  CLI::App& command =
+      commands.add("frames", "Write a module's source frames to stdout; with --json, list the hits",
+                   [options](const Invocation& in) {
+                     return (in.json ? print_hits : write_pixels)(in.config().detector, *options);
+                   });
   command.add_option("--module", options->module, "The module (default 0)")->transform(decimal());
   command.add_option("--first-train", options->first_train, "The first train's ID")
       ->transform(decimal())

@@ -33,7 +33,8 @@ RunSummary start(const Config& config, std::optional<std::uint64_t> trains, bool
                  const std::optional<std::string>& processing, const std::string& keep,
                  const SomeLabels& labels, std::vector<std::uint16_t> pulses,
                  std::vector<std::uint16_t> cells, std::optional<double> also_keep,
-                 std::optional<std::vector<std::string>> sources, bool queue) {
+                 std::optional<std::vector<std::string>> sources, bool queue,
+                 std::optional<std::uint64_t> first_train) {
   RunRequest request{.trains = trains,
                      .dark = dark,
                      .keep = keep_named(keep),
@@ -42,6 +43,7 @@ RunSummary start(const Config& config, std::optional<std::uint64_t> trains, bool
                      .also_keep = also_keep,
                      .sources = std::move(sources),
                      .may_queue = queue};
+  if (first_train) request.first_train = TrainId{*first_train};
   if (processing) request.processing = processing_named(*processing);
   return {.run = interruptible(config).start_run(request)};
 }

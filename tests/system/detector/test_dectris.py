@@ -3,6 +3,7 @@
 import gzip
 import hashlib
 import json
+import shutil
 import subprocess
 
 import dials_reader
@@ -55,7 +56,7 @@ def finish(hall, run):
     """Its ledger, and the folder that it was fetched to."""
     folder = hall.folder / f"run{run['run']}"
     hall.cli("run", "wait", run["run"]).ok()
-    hall.cli("fetch", run["run"], folder).ok()
+    assert "HDF5" not in hall.cli("fetch", run["run"], folder).ok().err
     return hall.cli("ledger", run["run"]).lines(), folder
 
 
@@ -110,15 +111,15 @@ def test_a_series_is_stored_as_it_came_with_its_mask_and_geometry(rig, tmp_path,
 def test_missing_and_unfit_images_are_in_the_ledger_and_other_series_stay_out(rig):
     detector = Detector(rig)
     hall = start_hall(rig, detector.address)
-    images, other = counts((10, 2, ROWS, COLS)), counts((2, ROWS, COLS), seed=1)
+    images, other = counts((11, 2, ROWS, COLS)), counts((2, ROWS, COLS), seed=1)
     detector.say("start", "before")
     detector.image("before", 0, other)
     wait_for("it to be seen", lambda: hall.cli.status()["frontend-0"]["images_kept_out"], 30)
-    run = arm(hall, "--trains", 10)
+    run = arm(hall, "--trains", 11)
     detector.image("before", 1, other)
     expect.warning(hall, "frontend-0", "not of the run's series", timeout_s=30)
 
-    detector.say("start", "A", number_of_images=10)
+    detector.say("start", "A", number_of_images=11)
     detector.image("stray", 0, other)
     detector.image("A", 2, images[2], "lz4")
     detector.image("A", 1, images[1], None)
@@ -131,6 +132,8 @@ def test_missing_and_unfit_images_are_in_the_ledger_and_other_series_stay_out(ri
     detector.image("A", 6, images[6], "zstd")
     detector.image("A", 7, images[7, :1])
     detector.image("A", 8, images[8])
+    spoiled = {f"threshold_{it + 1}": matrix(images[9, it], "bslz4", it == 1) for it in (0, 1)}
+    detector.say("image", "A", image_id=9, data=spoiled)
     detector.say("end", "A")
     ledger, folder = finish(hall, run)
 
@@ -142,9 +145,10 @@ def test_missing_and_unfit_images_are_in_the_ledger_and_other_series_stay_out(ri
         5: "61 rows",
         6: "zstd",
         7: "1 channel",
-        9: absent,
+        9: "does not decode",
+        10: absent,
     }
-    assert len(ledger) == 10
+    assert len(ledger) == 11
     for number, row in enumerate(ledger):
         assert row["outcome"] == ("lost" if number in reasons else "complete")
         assert reasons.get(number, "") in (row["reason"] or "")
@@ -173,9 +177,11 @@ def test_a_run_keeps_its_series_through_a_restart_and_the_next_run_takes_the_nex
     unused = arm(hall)
     hall.cli("run", "stop").ok()
     assert hall.cli("run", "wait", unused["run"]).one()["lost"] == 0
-    again = arm(hall, "--first-train", run["first_train"], "--trains", 2)
+    again = trainline.connect(hall.cli.config).start_run(2, first_train=run["first_train"])
     detector.series("B", images[::-1])
-    assert np.array_equal(list(stored(finish(hall, again)[1]).values()), images[[5, 4]])
+    ledger, folder = finish(hall, {"run": again.number})
+    assert ledger[0]["train_id"] == run["first_train"]
+    assert np.array_equal(list(stored(folder).values()), images[[5, 4]])
 
 
 def test_the_emulators_hits_are_kept_and_its_images_are_seen_between_runs(rig):
@@ -222,3 +228,22 @@ def test_a_real_detectors_messages_come_back_with_their_hashes(rig, name):
         (it["sha256"], it["sum"]) for it in wanted
     ]
     assert not hall.cli.status()["frontend-0"]["warnings"]
+
+
+def test_a_series_is_salvaged_with_its_type_and_mask(rig, tmp_path):
+    detector = Detector(rig)
+    hall = start_hall(rig, detector.address, "uint8")
+    images, mask = counts((3, 2, ROWS, COLS), "uint8"), np.eye(ROWS, COLS, dtype="uint32")
+    run = arm(hall)
+    detector.series("A", images, pixel_mask={"threshold_2": matrix(mask, "bslz4")})
+    hall.cli("run", "wait", run["run"]).ok()
+    hall.cli("down").ok()
+    nodes = [hall.folders[it] for it in hall.spec.nodes("storage")]
+    for catalog in (it for node in nodes for it in node.glob("catalog*")):
+        shutil.rmtree(catalog) if catalog.is_dir() else catalog.unlink()
+    subprocess.run([hall.cli.program, "salvage", *nodes, "--to", tmp_path / "saved"], check=True)
+
+    (folder,) = (tmp_path / "saved").glob("r*")
+    assert np.array_equal(list(stored(folder).values()), images)
+    photons = trainline.open_run(folder).frames(run["first_train"], calibrated=True)
+    assert np.array_equal(np.isnan(photons[0, 0]), mask != 0)

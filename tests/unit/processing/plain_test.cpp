@@ -25,16 +25,17 @@ std::vector<std::byte> random_bytes(std::size_t size, unsigned below) {
 }
 
 TEST(PlainCodec, EveryTypeAndSizeComesBackAndFitsItsRoom) {
-  for (std::uint8_t type = 0; type < kPixelNames.size(); ++type) {
+  for (std::size_t type = 0; type < kPixelNames.size(); ++type) {
     for (const Compression compression : {Compression::deflate, Compression::bslz4}) {
       for (const unsigned cols : {1, 7, 8, 9, 2047, 8192, 8205, 65'535}) {
         for (const unsigned below : {1, 3, 256}) {
-          const Shape shape = counter_shape(PixelType{type}, cols > 9 ? 3 : 1, cols, compression);
+          const Shape shape =
+              counter_shape(static_cast<PixelType>(type), cols > 9 ? 3 : 1, cols, compression);
           const std::vector frame = random_bytes(shape.frame_bytes(), below);
           const Bytes chunk = encode_plain(shape, frame);
           EXPECT_LE(chunk.size(), max_chunk_bytes(shape));
           EXPECT_TRUE(std::ranges::equal(decode_plain(shape, chunk.span()), frame))
-              << +type << " " << cols;
+              << type << " " << cols;
           EXPECT_TRUE(decode_plain(shape, chunk.span().first(chunk.size() / 2)).empty());
         }
       }

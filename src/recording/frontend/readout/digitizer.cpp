@@ -642,6 +642,11 @@ void Digitizer::on_encoded(TrainKey train, EncodingQueue::Encoded encoded,
   encoded_bytes_ += encoded.train.size();
   if (encoded.encoder->recipe().form != Processing::photons) let_go_of_frames(train, encoded);
   if (!lacks(train)) return;
+  if (series_ && std::ranges::any_of(encoded.train.summary.frames, &FrameSummary::invalid)) {
+    const ReadoutFault fault{Reason::bad_readout, "sent an image that does not decode"};
+    note_fault(train.train, fault.cause);
+    return cutter_.add_gap(train, account_of(fault));
+  }
   const bool catching_up = host_.now() - behind_at_ < detector_.buffer / 2;
   cutter_.add(train, std::move(encoded.train), evidence, catching_up);
   if (catching_up && was_announced_too_late(train)) buffer_.note_late_run();

@@ -17,7 +17,15 @@ PlainEncoder::PlainEncoder(const ModuleRecipe& recipe)
 void PlainEncoder::add(const ReadFrame& frame, unsigned position, bool encodes,
                        EncodedFrames& out) const {
   FrameSummary& summary = out.summaries.emplace_back();
-  if (recipe_.judges && recipe_.shape.counts_photons) judge(frame, position, summary);
+  const Shape& shape = recipe_.shape;
+  const std::span<const std::byte> pixels =
+      frame.chunk.empty() ? frame.words.span() : decode_plain(shape, frame.chunk.span());
+  if (pixels.empty()) {
+    summary.is_unmeasured = true;
+    summary.clipped = summary.invalid = shape.frame_pixels();
+  } else if (recipe_.judges && shape.counts_photons) {
+    judge(pixels, position, summary);
+  }
   if (!encodes) return;
   const Bytes& bytes = out.segments.emplace_back(
       frame.chunk.empty() ? encode_plain(recipe_.shape, frame.words.span()) : frame.chunk);
@@ -28,15 +36,9 @@ void PlainEncoder::add(const ReadFrame& frame, unsigned position, bool encodes,
   if (!recipe_.pulses.empty()) chunk.pulse = pulse_at(recipe_.pulses, position);
 }
 
-void PlainEncoder::judge(const ReadFrame& frame, unsigned position, FrameSummary& summary) const {
+void PlainEncoder::judge(std::span<const std::byte> pixels, unsigned position,
+                         FrameSummary& summary) const {
   const Shape& shape = recipe_.shape;
-  const std::span<const std::byte> pixels =
-      frame.chunk.empty() ? frame.words.span() : decode_plain(shape, frame.chunk.span());
-  if (pixels.empty()) {
-    summary.is_unmeasured = true;
-    summary.clipped = summary.invalid = shape.frame_pixels();
-    return;
-  }
   values_.measure(pixels, recipe_.tuning, summary);
   if (!left_out_) return;
 

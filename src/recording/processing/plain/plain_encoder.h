@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "processing/module/module_encoder.h"
@@ -17,11 +18,11 @@ class PlainEncoder {
   explicit PlainEncoder(const ModuleRecipe& recipe);
 
   // Appends the frame's summary, and its chunk if it `encodes`. A frame that came as a chunk is
-  // neither encoded again nor copied.
+  // neither encoded again nor copied. If that does not decode, all its pixels count as invalid.
   void add(const ReadFrame& frame, unsigned position, bool encodes, EncodedFrames& out) const;
 
  private:
-  void judge(const ReadFrame& frame, unsigned position, FrameSummary& summary) const;
+  void judge(std::span<const std::byte> pixels, unsigned position, FrameSummary& summary) const;
 
   const ModuleRecipe& recipe_;
   PlainValues values_;
