@@ -3,7 +3,6 @@
 import gzip
 import hashlib
 import json
-import shutil
 import subprocess
 
 import dials_reader
@@ -239,8 +238,10 @@ def test_a_series_is_salvaged_with_its_type_and_mask(rig, tmp_path):
     hall.cli("run", "wait", run["run"]).ok()
     hall.cli("down").ok()
     nodes = [hall.folders[it] for it in hall.spec.nodes("storage")]
-    for catalog in (it for node in nodes for it in node.glob("catalog*")):
-        shutil.rmtree(catalog) if catalog.is_dir() else catalog.unlink()
+    copies = [it for node in nodes for it in node.rglob("catalog-*")]
+    assert copies
+    for copy in copies:
+        copy.unlink()
     subprocess.run([hall.cli.program, "salvage", *nodes, "--to", tmp_path / "saved"], check=True)
 
     (folder,) = (tmp_path / "saved").glob("r*")
