@@ -7,7 +7,7 @@ set_property(DIRECTORY PROPERTY LABELS untimed) # See scripts/common.sh.
 # Builds the parts that keep something for each train or peer again, so that they count their basic
 # blocks. These objects take the place of the libraries'.
 set(counted
-    builder/admission
+    builder/admission builder/attempt_claims builder/attempt_intake
     builder/attempt builder/builder builder/open_attempts control/hall_view
     control/runs/storage_word delivery/delivery delivery/storage_timer frontend/dispatch/anteroom
     frontend/dispatch/dispatcher frontend/dispatch/fragment_buffer frontend/dispatch/fragment_index
