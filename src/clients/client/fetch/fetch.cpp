@@ -23,9 +23,11 @@ using Batch = Manifest::Batch;
 // Of compressed frames between storage and the disk. One more train may come on top.
 constexpr std::int64_t kMostBytesHeld = std::int64_t{768} << 20;
 // So that the link stays busy while a range is surveyed or its files are fsynced. Each has a file
-// for each module.
-std::size_t most_open_batches(ModuleSet modules) {
-  return std::clamp<std::size_t>(96 / std::max<std::size_t>(modules.size(), 1), 6, 24);
+// for each module, and holds its range's ledger.
+std::size_t most_open_batches(ModuleSet modules, const RunSettings& run) {
+  constexpr std::size_t kMostTrains = 1 << 17;
+  const auto by_files = std::clamp<std::size_t>(96 / std::max<std::size_t>(modules.size(), 1), 6, 24);
+  return std::clamp<std::size_t>(kMostTrains / run.trains_per_file, 2, by_files);
 }
 // How often a fetch that follows a run begins new files. Shorter times give more, smaller ones.
 constexpr Duration kFollowEvery = 1500ms;
@@ -98,7 +100,7 @@ class Fetch {
 
   [[nodiscard]] bool is_idle() const { return waiting_.empty() && open_.empty() && !join_; }
   [[nodiscard]] bool has_room_for_batch() const {
-    return open_.size() < most_open_batches(context_.manifest.selection.modules);
+    return open_.size() < most_open_batches(context_.manifest.selection.modules, context_.session.run(context_.run).settings);
   }
   // A choice of no module is a fetch without frames.
   [[nodiscard]] bool wants_constants() const {
