@@ -35,7 +35,7 @@ Peak memory in MB, for one module of 8 × 32 pixels, blocks of 256 and files of 
 |---|---|---|---|---|
 | 300,000 | 303 | 72 | 84 | 58 |
 | 1,200,000 | 306 | 71 | 76 | 58 |
-| 1,320,000 single trains of 18 modules, before | 1,422 | 37 | 46 | 197 |
+| 1,320,000 single trains, before, in another hall | 1,422 | 37 | 46 | 197 |
 
 `salvage` of both runs took 538 MB.
 

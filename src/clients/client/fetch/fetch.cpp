@@ -26,7 +26,8 @@ constexpr std::int64_t kMostBytesHeld = std::int64_t{768} << 20;
 // for each module, and holds its range's ledger.
 std::size_t most_open_batches(ModuleSet modules, const RunSettings& run) {
   constexpr std::size_t kMostTrains = 1 << 17;
-  const auto by_files = std::clamp<std::size_t>(96 / std::max<std::size_t>(modules.size(), 1), 6, 24);
+  const auto by_files =
+      std::clamp<std::size_t>(96 / std::max<std::size_t>(modules.size(), 1), 6, 24);
   return std::clamp<std::size_t>(kMostTrains / run.trains_per_file, 2, by_files);
 }
 // How often a fetch that follows a run begins new files. Shorter times give more, smaller ones.
@@ -100,7 +101,8 @@ class Fetch {
 
   [[nodiscard]] bool is_idle() const { return waiting_.empty() && open_.empty() && !join_; }
   [[nodiscard]] bool has_room_for_batch() const {
-    return open_.size() < most_open_batches(context_.manifest.selection.modules, context_.session.run(context_.run).settings);
+    return open_.size() < most_open_batches(context_.manifest.selection.modules,
+                                            context_.session.run(context_.run).settings);
   }
   // A choice of no module is a fetch without frames.
   [[nodiscard]] bool wants_constants() const {
