@@ -71,14 +71,14 @@ void BlockCutter::take(TrainKey train, Standing standing) {
       buffer_.expect_again(block);
     }
     // Otherwise its next claim finds whether it is complete.
-    if (!is_awaited(*fragment) || !uncut_.contains(extent.last())) continue;
+    if (!is_awaited(*fragment) || find_uncut(extent.last()) == nullptr) continue;
     if (std::optional<Contents> contents = gather(block)) {
       buffer_.place(block, std::move(*contents));
       hooks_.made(block);
     }
   }
   if (uncut_.empty()) return;
-  if (const Limits limits = limits_of(train); uncut_.contains(limits.last)) cut_within(limits);
+  if (const Limits limits = limits_of(train); find_uncut(limits.last) != nullptr) cut_within(limits);
   if (uncut_.empty() || due_ <= host_.now() + kLongestWait) return;
   due_ = host_.now() + kLongestWait;
   host_.tick_within(kLongestWait);
@@ -126,6 +126,13 @@ Duration BlockCutter::advance() {
   }
   if (uncut_.empty()) due_ = Instant::max();
   return uncut_.empty() ? Duration::max() : due_ - host_.now();
+}
+
+// Most questions are about trains that have yet to come.
+const BlockCutter::Standing* BlockCutter::find_uncut(TrainKey train) const {
+  if (uncut_.empty() || uncut_.rbegin()->first < train) return nullptr;
+  const auto found = uncut_.find(train);
+  return found == uncut_.end() ? nullptr : &found->second;
 }
 
 BlockCutter::Limits BlockCutter::limits_of(TrainKey train) const {
@@ -217,7 +224,7 @@ std::optional<Contents> BlockCutter::gather(TrainKey block) {
   const Extent extent = buffer_.extent_of(block);
   // Most often it is the last that has yet to come.
   const TrainKey last = extent.last();
-  if (extent.size() > 1 && !uncut_.contains(last) && !answer_for(last)) return std::nullopt;
+  if (extent.size() > 1 && find_uncut(last) == nullptr && !answer_for(last)) return std::nullopt;
   Contents contents(extent);
   const auto begin = uncut_.lower_bound(extent.first());
   auto next = begin;
@@ -271,7 +278,7 @@ void BlockCutter::forget_closed() {
 }
 
 std::optional<BlockCutter::Standing> BlockCutter::standing_of(TrainKey train) const {
-  if (const auto found = uncut_.find(train); found != uncut_.end()) return found->second;
+  if (const Standing* found = find_uncut(train)) return *found;
   std::optional<Standing> best;
   bool is_stored = false;
   for (const TrainKey block : buffer_.overlapping(train)) {

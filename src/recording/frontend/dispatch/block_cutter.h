@@ -94,6 +94,7 @@ class BlockCutter {
   };
 
   void take(TrainKey train, Standing standing);
+  [[nodiscard]] const Standing* find_uncut(TrainKey train) const;
   [[nodiscard]] Limits limits_of(TrainKey train) const;
   void cut_within(const Limits& limits);
   [[nodiscard]] bool has_passed_unasked(TrainKey train) const;

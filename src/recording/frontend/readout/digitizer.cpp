@@ -654,7 +654,8 @@ bool Digitizer::is_on_its_way(TrainKey train) const {
 }
 
 std::set<TrainKey> Digitizer::on_their_way() const {
-  std::set<TrainKey> trains = encoding_.trains();
+  const std::vector<TrainKey> encoding = encoding_.trains().members();
+  std::set<TrainKey> trains(encoding.begin(), encoding.end());
   for (const auto& [train, held] : probation_.held()) trains.insert(train);
   return trains;
 }

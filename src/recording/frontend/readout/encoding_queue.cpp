@@ -12,7 +12,8 @@ constexpr std::size_t kMostFramesInJob = 128;
 }  // namespace
 
 void EncodingQueue::add(TrainKey train, std::vector<ReadFrame> frames, Evidence evidence) {
-  check(!frames.empty() && keys_.insert(train).second, "a train has frames, and is encoded once");
+  check(!frames.empty() && !keys_.contains(train), "a train has frames, and is encoded once");
+  keys_.insert(train);
   waiting_.push_back(
       std::make_shared<Train>(Train{train, std::move(frames), std::move(evidence), host_.now()}));
 }
@@ -90,7 +91,7 @@ void EncodingQueue::finish(Job& job) {
     begun_.pop_front();
     keys_.erase(train->key);
     hooks_.encoded(train->key,
-                   {train->encoder->gather(train->key.train, train->parts), train->encoder},
+                   {train->encoder->gather(train->key.train, {train->parts.data(), train->parts.size()}), train->encoder},
                    train->evidence);
   }
 }

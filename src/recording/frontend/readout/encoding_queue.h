@@ -1,11 +1,13 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <deque>
 #include <functional>
 #include <memory>
-#include <set>
+#include <optional>
 #include <vector>
 
+#include "frontend/dispatch/train_set.h"
 #include "processing/module/module_encoder.h"
 #include "protocol/node.h"
 
@@ -35,7 +37,7 @@ class EncodingQueue {
   // Drops the oldest train that no job has begun on, if more than `most` wait for that.
   std::optional<TrainKey> shed_beyond(std::size_t most);
 
-  [[nodiscard]] const std::set<TrainKey>& trains() const { return keys_; }
+  [[nodiscard]] const TrainSet& trains() const { return keys_; }
 
  private:
   struct Train {
@@ -44,7 +46,7 @@ class EncodingQueue {
     Evidence evidence;
     Instant since;
     std::shared_ptr<const ModuleEncoder> encoder;
-    std::vector<EncodedFrames> parts;  // One for each job that has begun.
+    boost::container::small_vector<EncodedFrames, 1> parts;  // One for each job that has begun.
     std::size_t frames_begun = 0;
     std::size_t frames_done = 0;
   };
@@ -62,7 +64,7 @@ class EncodingQueue {
   Hooks hooks_;
   std::deque<std::shared_ptr<Train>> waiting_;
   std::deque<std::shared_ptr<Train>> begun_;  // Only the last can have frames that are in no job.
-  std::set<TrainKey> keys_;                   // Of both.
+  TrainSet keys_;                   // Of both.
   int jobs_ = 0;
 };
 

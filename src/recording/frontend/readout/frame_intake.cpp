@@ -46,8 +46,11 @@ std::optional<Slot> FrameIntake::take_slot() {
   free_.pop_back();
   slots_[slot].is_free = false;
   Bytes& bytes = slots_[slot].room;
-  if (bytes.empty()) bytes = Bytes::allocate(slot_bytes(shape_));
-  return Slot{bytes.span(), slot};
+  const std::size_t most = slot_bytes(shape_);
+  // The small trains of a group come and go together, and share one buffer.
+  const auto trains = std::clamp<std::size_t>(kSlotBytes / most, 1, group_.trains());
+  if (bytes.empty()) bytes = Bytes::allocate(most * trains);
+  return Slot{bytes.span().first(std::min(most, bytes.size())), slot};
 }
 
 void FrameIntake::give_back(Slot slot) {
