@@ -477,6 +477,7 @@ bool Builder::can_build(const Run& run, TrainKey train) {
   const RunSettings& settings = run.settings;
   return settings.shape == config_.detector.shape && run.contains(train.train) &&
          run.last_of(train) <= run.cell_last(train.train) &&
+         (!settings.is_armed() || settings.series) &&
          (!settings.needs_constants() || constants_.find(settings.dark_run) != nullptr) &&
          (config_.detector.gives_train_ids() ||
           run.last_of(train) <= settings.beat.train_at(host_.wall() + kMostEarly));

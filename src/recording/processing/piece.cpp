@@ -7,6 +7,7 @@
 
 #include "base/crc.h"
 #include "processing/calibration/constants.h"
+#include "processing/plain/plain_codec.h"
 
 namespace trainline {
 namespace {
@@ -113,8 +114,7 @@ std::size_t max_index_bytes(const Shape& shape, std::size_t trains) {
 }
 
 std::size_t max_piece_bytes(const Shape& shape, std::size_t trains) {
-  return trains * shape.frames * max_chunk_bytes(shape.frame_words()) +
-         max_index_bytes(shape, trains);
+  return trains * shape.frames * max_chunk_bytes(shape) + max_index_bytes(shape, trains);
 }
 
 std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,
