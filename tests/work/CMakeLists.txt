@@ -11,7 +11,7 @@ set(counted
     builder/attempt builder/builder builder/open_attempts control/hall_view
     control/runs/storage_word delivery/delivery delivery/storage_timer frontend/dispatch/anteroom
     frontend/dispatch/dispatcher frontend/dispatch/fragment_buffer frontend/dispatch/fragment_index
-    frontend/dispatch/quote_board frontend/frontend
+    frontend/dispatch/block_cutter frontend/dispatch/quote_board frontend/frontend
     protocol/mirror/verdict_queue protocol/transfer/piece_receiver protocol/transfer/piece_sender
     storage/piece_store supplier/reception supplier/supplier)
 list(TRANSFORM counted REPLACE "(.+)" "${PROJECT_SOURCE_DIR}/src/recording/\\1.cpp")

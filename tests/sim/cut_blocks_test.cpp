@@ -1,0 +1,109 @@
+// Front-ends that cut the same trains into different blocks.
+
+#include <algorithm>
+#include <memory>
+#include <set>
+#include <utility>
+
+#include "sim/jungfrau.h"
+#include "sim/script.h"
+
+namespace trainline::sim {
+namespace {
+
+// The triggers are slower than configured, so a front-end that is awake ends its blocks by time,
+// and one that catches up ends them with their cells.
+class CutBlocks : public Script {
+ protected:
+  Hall& record() {
+    Plan plan = small_hall();
+    plan.config.detector.source = DetectorConfig::Source::udp;
+    plan.config.detector.beat.period = 10ms;
+    plan.config.hall.block_trains = 8;
+    plan.config.hall.trains_per_file = 64;
+    detector = std::make_shared<Jungfrau>(world, plan.config.detector, Jungfrau::Options{});
+    plan.source_for = [it = detector](Process& frontend) { return it->source_for(frontend); };
+    Hall& hall = open(std::move(plan));
+    hall.network.tap = [this](NodeId /*from*/, NodeId /*to*/, const Message& message) {
+      if (const auto* offer = std::get_if<Offer>(&message)) offered.insert(offer->train);
+      return true;
+    };
+    run = &start(400);
+    detector->slowness = 1.7;
+    hall.wait(1s);
+    return hall;
+  }
+
+  [[nodiscard]] bool some_offers_overlap() const {
+    return std::ranges::adjacent_find(offered, [](TrainKey one, TrainKey next) {
+             return next.train < one.train + one.count;
+           }) != offered.end();
+  }
+  // The modules that any train lacks, once the run is over.
+  ModuleSet ever_missing(Hall& hall) {
+    until([&] { return run->all_decided(); });
+    ModuleSet missing;
+    for (const auto& [key, block] : hall.checker.trains()) {
+      for (const LedgerRow& row : block.rows) missing = missing | (ModuleSet::first(3) - row.good());
+    }
+    detector->is_on = false;
+    rest();
+    return missing;
+  }
+
+  std::shared_ptr<Jungfrau> detector;
+  const trainline::Run* run = nullptr;
+  std::set<TrainKey> offered;
+};
+
+TEST_P(CutBlocks, InAHealthyHallOnlyTheChoosersAreOffered) {
+  Hall& hall = record();
+  EXPECT_TRUE(ever_missing(hall).empty());
+  EXPECT_FALSE(some_offers_overlap());
+  EXPECT_LT(offered.size(), 200U);
+}
+
+TEST_P(CutBlocks, ALostPacketCostsOneModuleOfOneTrain) {
+  Hall& hall = record();
+  for (Jungfrau::Module& module : detector->modules) {
+    module.to_lose = 1;
+    hall.wait(500ms);
+  }
+  ever_missing(hall);
+  EXPECT_EQ(run->tally.partial, 3U);
+  EXPECT_EQ(run->tally.lost, 0U);
+}
+
+TEST_P(CutBlocks, AChooserThatWakesCutsOtherBlocksAndNothingIsLost) {
+  Hall& hall = record();
+  // Otherwise it would mostly find the claims before it had encoded their trains.
+  const Fault deafness = cut(hall, frontend_node(0), all(Role::builder), Way::in);
+  suffer(pause(hall, frontend_node(0)), 1s);
+  suffer(deafness, 100ms);
+  EXPECT_TRUE(ever_missing(hall).empty());
+  EXPECT_TRUE(some_offers_overlap());
+}
+
+// The others have let go of stored trains by the time that it offers them again.
+TEST_P(CutBlocks, ALateChoosersBlocksDisplaceNoneThatAwaitTheirVerdicts) {
+  Hall& hall = record();
+  const Fault outage = on_all(hall, Role::control, pause);
+  const Fault deafness = cut(hall, frontend_node(0), all(Role::builder), Way::in);
+  suffer(pause(hall, frontend_node(0)), 1s);
+  suffer(deafness, 4s);
+  hall.wait(2s);
+  outage.heal();
+  EXPECT_TRUE((ever_missing(hall) - ModuleSet::only(0)).empty());
+  EXPECT_TRUE(some_offers_overlap());
+}
+
+TEST_P(CutBlocks, TheOthersCutWhileTheChooserIsDead) {
+  Hall& hall = record();
+  suffer(crash(hall, frontend_node(0)), 4s);
+  EXPECT_EQ(ever_missing(hall), ModuleSet::only(0));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CutBlocks, kScriptSeeds);
+
+}  // namespace
+}  // namespace trainline::sim
