@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "catalog/ledger_row.h"
 #include "sim/jungfrau.h"
 #include "sim/script.h"
 
@@ -28,7 +29,7 @@ class CutBlocks : public Script {
       if (const auto* offer = std::get_if<Offer>(&message)) offered.insert(offer->train);
       return true;
     };
-    run = &start(400);
+    run = &start(600);
     detector->slowness = 1.7;
     hall.wait(1s);
     return hall;
@@ -60,7 +61,7 @@ TEST_P(CutBlocks, InAHealthyHallOnlyTheChoosersAreOffered) {
   Hall& hall = record();
   EXPECT_TRUE(ever_missing(hall).empty());
   EXPECT_FALSE(some_offers_overlap());
-  EXPECT_LT(offered.size(), 200U);
+  EXPECT_LT(offered.size(), 300U);
 }
 
 TEST_P(CutBlocks, ALostPacketCostsOneModuleOfOneTrain) {
@@ -88,10 +89,24 @@ TEST_P(CutBlocks, AChooserThatWakesCutsOtherBlocksAndNothingIsLost) {
 TEST_P(CutBlocks, ALateChoosersBlocksDisplaceNoneThatAwaitTheirVerdicts) {
   Hall& hall = record();
   const Fault outage = on_all(hall, Role::control, pause);
-  const Fault deafness = cut(hall, frontend_node(0), all(Role::builder), Way::in);
-  suffer(pause(hall, frontend_node(0)), 1s);
-  suffer(deafness, 4s);
-  hall.wait(2s);
+  hall.wait(500ms);
+  const Fault absence = cut(hall, frontend_node(0), all(Role::builder), Way::both);
+  hall.wait(1s);
+  suffer(pause(hall, frontend_node(0)), 4s);
+  absence.heal();
+  ModuleSet left_out;
+  const auto usual_tap = hall.network.tap;
+  hall.network.tap = [&](NodeId from, NodeId to, const Message& message) {
+    for (const Decide& decide : proposed(message)) {
+      for (const LedgerRow& row : rows_of(decide.verdict, run->step())) {
+        left_out = left_out | (ModuleSet::first(3) - row.good());
+      }
+    }
+    return usual_tap(from, to, message);
+  };
+  hall.wait(3s);
+  hall.network.tap = usual_tap;
+  EXPECT_EQ(left_out, ModuleSet::only(0));
   outage.heal();
   EXPECT_TRUE((ever_missing(hall) - ModuleSet::only(0)).empty());
   EXPECT_TRUE(some_offers_overlap());
