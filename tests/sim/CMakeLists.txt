@@ -78,7 +78,7 @@ plant_bug(ack_of_failed_fsync recording/storage/storage.cpp
   "called saved, but not durable")
 plant_bug(early_release recording/frontend/frontend.cpp
   "dispatcher_.on_pull(builder, *fragment,"
-  "pull.offset + sent == stream.size() ? buffer_.drop(pull.key, Reason::no_builder) : dispatcher_.on_pull(builder, *fragment,"
+  "pull.offset + sent == fragment->size() ? buffer_.drop(pull.key, Reason::no_builder) : dispatcher_.on_pull(builder, *fragment,"
   "one fault cost too much")
 plant_bug(no_compare_and_swap recording/catalog/rules/verdicts.cpp
   "run->closed_in(verdict.train_key(run->id))"

@@ -45,7 +45,8 @@ class CutBlocks : public Script {
     until([&] { return run->all_decided(); });
     ModuleSet missing;
     for (const auto& [key, block] : hall.checker.trains()) {
-      for (const LedgerRow& row : block.rows) missing = missing | (ModuleSet::first(3) - row.good());
+      for (const LedgerRow& row : block.rows)
+        missing = missing | (ModuleSet::first(3) - row.good());
     }
     detector->is_on = false;
     rest();

@@ -78,7 +78,8 @@ void BlockCutter::take(TrainKey train, Standing standing) {
     }
   }
   if (uncut_.empty()) return;
-  if (const Limits limits = limits_of(train); find_uncut(limits.last) != nullptr) cut_within(limits);
+  if (const Limits limits = limits_of(train); find_uncut(limits.last) != nullptr)
+    cut_within(limits);
   if (uncut_.empty() || due_ <= host_.now() + kLongestWait) return;
   due_ = host_.now() + kLongestWait;
   host_.tick_within(kLongestWait);

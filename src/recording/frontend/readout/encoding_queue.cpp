@@ -91,9 +91,11 @@ void EncodingQueue::finish(Job& job) {
     const std::shared_ptr<Train> train = std::move(begun_.front());
     begun_.pop_front();
     keys_.erase(train->key);
-    hooks_.encoded(train->key,
-                   {train->encoder->gather(train->key.train, {train->parts.data(), train->parts.size()}), train->encoder},
-                   train->evidence);
+    hooks_.encoded(
+        train->key,
+        {train->encoder->gather(train->key.train, {train->parts.data(), train->parts.size()}),
+         train->encoder},
+        train->evidence);
   }
 }
 

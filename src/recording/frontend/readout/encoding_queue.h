@@ -64,7 +64,7 @@ class EncodingQueue {
   Hooks hooks_;
   std::deque<std::shared_ptr<Train>> waiting_;
   std::deque<std::shared_ptr<Train>> begun_;  // Only the last can have frames that are in no job.
-  TrainSet keys_;                   // Of both.
+  TrainSet keys_;                             // Of both.
   int jobs_ = 0;
 };
 
