@@ -63,6 +63,22 @@ The same trimming lets a run stop at any ID, also within a block that is already
 | Turns of the builders | By train number | By cell, plus the block's offset in it, or slow triggers would all go to one builder |
 | Proof of step | For each train | The offer has each train's counter and stamp |
 
+## In the catalog and storage
+
+**No set of decided stretches was needed.** A verdict leaves no train of its block open, so an ID is decided exactly if some verdict's block covers it. The search goes back through the cell, and stops at the oldest open train. So snapshots have no new field, and runs without blocks keep their bytes.
+
+**Sums go by stretch.** A verdict is cut where a gap or a trim begins or ends, and one row stands for each stretch. Only results are added by train. Delays are sampled at eight trains of a block, each standing for those after it, so percentiles err on the slow side by up to an eighth of a block.
+
+**A late retuning** can fall inside a block that is already stored. Refusing the block would never end: its builder would make it again, with the tuning of its first train. Trimming it there would leave trains open that the front-ends have let go. So the catalog takes it, and drops the results from that train on. That is what becomes of a single train that an older tuning has filtered.
+
+**Adoption decides for neighbours too.** So the coordinator adopts a block only when it has made up its mind about all its open trains, and proposes the fullest of overlapping blocks first. A train that is no orphan holds the block up only for the patience, since IDs that stand still may never make it one. If two overlapping attempts each have a gap that the other has not, one gap counts, and the other's piece stays unlisted.
+
+**Files change only between cells.** A key does not say where its block ends, and overlapping blocks interleave. With cuts at any train, a block's live trains could have lain in the next file's span. For the same reason, storage takes a piece while any later train of its cell is open.
+
+**Overlaps are rare, so seeds alone hardly test them.** The first claim makes the other front-ends follow. Even with each front-end cutting at another length, 80 stormy seeds had 17 trimmed verdicts, and a catalog that does not trim was caught only at seed 92. With a rival for every block, 20 seeds had 677. Such a front-end is now built in CI. It needed one guard, against cutting a block that the front-end already has.
+
+An adoption without gaps was caught at seed 18 of the outages.
+
 ## In the builder
 
 A block's fragment has a summary for each train, since its trains may differ in form and tuning. The builder takes it in as one piece, and measures each train in that piece without a copy. It makes the piece anew only if a train must be encoded again, or frames are dropped.

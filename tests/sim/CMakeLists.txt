@@ -46,10 +46,9 @@ set_tests_properties(Simulate.Sources Simulate.Outages Simulate.Machines Simulat
                      Simulate.Triggers251To500 Simulate.Triggers501To750 Simulate.Triggers751To1000
                      Simulate.Blocks Simulate.BlocksWithTriggers PROPERTIES COST 1000)
 
-# Builds the simulator with one wrong line in a copy of a production file, whose object takes the
-# place of the library's, and tests that some seed then fails with `symptom`. Further arguments go
-# to the simulator.
-function(plant_bug name source right wrong symptom)
+# Builds the simulator with one line changed in a copy of a production file, whose object takes the
+# place of the library's.
+function(plant name source right wrong)
   set(planted ${CMAKE_CURRENT_BINARY_DIR}/planted/${name}.cpp)
   set(script ${CMAKE_CURRENT_SOURCE_DIR}/plant.cmake)
   add_custom_command(
@@ -63,6 +62,19 @@ function(plant_bug name source right wrong symptom)
   target_link_libraries(planted_${name} PRIVATE sim_main)
   set_target_properties(planted_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF
                         RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/planted)
+endfunction()
+
+# Blocks seldom overlap. Here each that a front-end cuts has a rival, made of one of its trains.
+set(rival "TrainKey{first.run, first.train + raw(first.train) / 8 % block_of(first, last).count * step, 1}")
+plant(rival_blocks recording/frontend/dispatch/block_cutter.cpp
+  "cuts.push_back(block_of(first, last))"
+  "first == last || buffer_.find(${rival}) ? void() : cuts.push_back(${rival}), cuts.push_back(block_of(first, last))")
+add_test(NAME Simulate.Catches.NothingIfBlocksOverlap
+         COMMAND planted_rival_blocks --blocks --outages --seeds 1..30)
+
+# Tests that some seed then fails with `symptom`. Further arguments go to the simulator.
+function(plant_bug name source right wrong symptom)
+  plant(${name} ${source} "${right}" "${wrong}")
   add_test(NAME Simulate.Catches.${name}
            COMMAND planted_${name} --seeds 1..20000 --most-failures 1 --symptom ${symptom} ${ARGN})
   set_tests_properties(Simulate.Catches.${name} PROPERTIES
@@ -79,7 +91,7 @@ plant_bug(ack_of_failed_fsync recording/storage/storage.cpp
   "called saved, but not durable")
 plant_bug(early_release recording/frontend/frontend.cpp
   "dispatcher_.on_pull(builder, *fragment,"
-  "pull.offset + sent == fragment->size() ? buffer_.drop(pull.key, Reason::no_builder) : dispatcher_.on_pull(builder, *fragment,"
+  "pull.offset + sent == stream.size() ? buffer_.drop(pull.key, Reason::no_builder) : dispatcher_.on_pull(builder, *fragment,"
   "one fault cost too much")
 plant_bug(no_compare_and_swap recording/catalog/rules/verdicts.cpp
   "run->closed_in(verdict.train_key(run->id))"

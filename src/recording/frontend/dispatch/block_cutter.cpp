@@ -189,6 +189,9 @@ void BlockCutter::cut_within(const Limits& limits) {
   }
   for (const TrainKey block : cuts) {
     std::optional<Contents> contents = gather(block);
+    // Its trains may have come back from another block that overlapped it.
+    const Fragment* known = buffer_.find(block);
+    if (known != nullptr && known->state == State::present) continue;
     if (contents && buffer_.place(block, std::move(*contents))) hooks_.made(block);
   }
 }
