@@ -114,6 +114,15 @@ TEST_F(Blocks, EachTrainHasItsOwnOutcome) {
   EXPECT_EQ(run().harvest.frames, 6U);
 }
 
+TEST_F(Blocks, OneThatIsLeftWithNoFramesIsLost) {
+  start();
+  ASSERT_TRUE(decide(saved(1, 1)));
+  ASSERT_TRUE(decide(saved(0, 2, {{{0, 1}, ModuleSet::first(2), Reason::overload}})));
+  EXPECT_FALSE(run().verdicts.at(id(0)).saved());
+  EXPECT_EQ(rows().front().reason, Reason::overload);
+  EXPECT_EQ(run().stored_bytes, 20U);
+}
+
 TEST_F(Blocks, MalformedOnesAreRefused) {
   start();
   EXPECT_FALSE(decide(saved(6, 3)));
@@ -142,7 +151,6 @@ TEST_F(Blocks, TrainsWithoutATimeLieBetweenTheirNeighbours) {
   ASSERT_TRUE(decide(first));
   Verdict next = saved(2, 4);
   next.block.trains[2] = {1, kNoon + 9s, TimeQuality::measured};
-  estimate_time(run(), next);
   ASSERT_TRUE(decide(next));
   std::vector<Duration> times;
   for (unsigned train = 0; train < 6; ++train) {

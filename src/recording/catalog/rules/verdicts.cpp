@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/ledger_row.h"
 #include "catalog/margin.h"
 #include "catalog/phase_sums.h"
 #include "catalog/run_sums.h"
@@ -47,6 +48,20 @@ void drop_results_of_older_tuning(const Run& run, Verdict& verdict) {
   }
 }
 
+// Trimming may leave only trains that every module lacks. Storage then owes it nothing.
+void drop_pieces_of_no_train(const Run& run, Verdict& verdict) {
+  const auto is_saved = [&](BlockSpan it) {
+    return row_of(verdict, it.offset, run.step()).saved();
+  };
+  if (verdict.block.gaps.empty() || std::ranges::any_of(verdict.alike(), is_saved)) return;
+  verdict.outcome = Outcome::lost;
+  verdict.attempt = {};
+  verdict.frames = 0;
+  verdict.pieces.clear();
+  verdict.layout = {};
+  verdict.results.clear();
+}
+
 }  // namespace
 
 bool Catalog::execute(Decide& command) {
@@ -64,6 +79,8 @@ bool Catalog::execute(Decide& command) {
   if (is_track(run->id) && last > find(main_of(run->id))->newest_decided) return false;
   if (!meets_floor(*this, *run, verdict)) return false;
   drop_results_of_older_tuning(*run, verdict);
+  drop_pieces_of_no_train(*run, verdict);
+  if (verdict.block.count != 0) estimate_time(*run, verdict);  // Of trains that no module has.
   run->verdicts[first] = verdict;
   count(*run, verdict);
   run->newest_decided = std::max(run->newest_decided, last);
