@@ -199,8 +199,8 @@ plant_bug(dropped_gap recording/builder/missing_trains.cpp
   "if (gap.trains.offset == 0) all_.push_back({gap.trains,"
   "has no frames of module" --blocks --triggers)
 plant_bug(slip_inside_a_block recording/builder/block_step.cpp
-  "offered.evidence.whole(*place)"
-  "offered.evidence.whole(0)"
+  "StepCheck found ="
+  "StepCheck found = offset != 0 ? StepCheck{evidence.begin()->second.triggered_at, TimeQuality::doubtful, outcome.trains[offset].modules} :"
   "mixes triggers" --blocks --triggers)
 plant_bug(untrimmed_block recording/catalog/rules/verdicts.cpp
   "run->closed_in(verdict.train_key(run->id))"
