@@ -26,6 +26,14 @@ Five modules of 352 × 512 × 128 on five storage nodes, with an aim of two node
 
 On links of 2.2 Gbit/s, a node also takes in about 0.2 GB where it took 1.3. That is counted, not measured.
 
+With 128 modules of one 32 × 64 frame on 128 storage nodes, all on 8 cores, a dark run of 1 s took this long from its start until it was usable. The machine was busy, and each is two runs:
+
+| Every holder computes | One does | And asks no other node if it has the trains, and waits twice its own time for the others |
+|---|---|---|
+| 13.8 s, and over 25 | 7.7, 10.5 | 2.1, 2.0 |
+
+The last two changes were not measured apart. Each computation had begun by asking all nodes what they hold. That overloaded the hall, so the waits ran out, and every holder computed after all.
+
 The peak memory of a storage node, in MB, for three JUNGFRAU modules of 1024 × 256 pixels:
 
 | Dark trains | 20 | 20 again | 200 | 600 |
@@ -38,7 +46,7 @@ The peak memory of a storage node, in MB, for three JUNGFRAU modules of 1024 × 
 - **A train that needs constants waits for them, but a raw train does not for long.** Its frames are whole without them, so it is saved without results.
 - **Whether a module can be counted is told by its summary**, since the builder no longer has the mask. The catalog cannot tell: a renewal that lacks a module records no trains for it, and yet keeps its pedestals.
 - **The holder that computes proposes its digest before its pass ends.** Otherwise two nodes would each wait for the other's module.
-- **The others wait only so long**: 1 s, and the time to read the raw trains at 100 MB/s. So the worst case is the old one and that wait.
+- **The others wait only so long**: 1 s, and the time to read the raw trains at 100 MB/s, or twice their own time if that is longer. So the worst case is the old one and that wait.
 - **A cell's frames are added up only once they outweigh their sums.** An AGIPD module's sums take 830 MB, which is more than a short dark run.
 - **Sums cannot be taken apart.** If the exposure time changed during the run, the node reads it a second time.
 - **Nothing is gathered while the run records.** The node that computes mostly has the trains on its own disk, and medians need them all before the work can begin.

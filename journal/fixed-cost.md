@@ -71,3 +71,19 @@ short of [another transport](full-rate.md#why-it-is-not-half).
 - **The sleeping had broken `ASlowDiskIsWaitedForOnceAndNotForEachFile`.** It failed for 36 of 100 seeds before, though for
   none of its five. A disk that goes slow before a repair's first read has no piece to write, so it did not count as stalled.
   A hanging write of the catalog mark now counts too.
+
+## 512 nodes on one machine
+
+With 128 modules, 256 builders and 128 storage nodes there are 157,000 connections. Both ends of each sent a keep-alive probe every second, and each node went through all its links five times a second.
+
+A probe finds a dead machine or cable. A connection whose ends have the same address has neither, so it is now probed once a minute, and looked at only while it owes a payload.
+The rare probe is for a reset that a full queue has dropped. Dialers are gone through only while a link is missing.
+
+| Idle, on 8 cores of a busy machine, mostly at -O1, two spells of 5 s | Packets a second | Cores |
+|---|---|---|
+| Before | 640,000 | 3.55, 3.81 |
+| After | 29,000 | 1.53, 1.55 |
+
+**The aim of one core is missed.** What is left is the nodes' reports to three control nodes, five times a second, and the answers. The control nodes' loops take 0.4 cores of it.
+
+Between machines nothing changes: there a builder of that hall handles about 2,000 probes and answers a second, by count. Rarer probes were not built, because a node would then learn of a dead machine only when it needs it.

@@ -36,6 +36,7 @@ Link::Link(Owner& owner, NodeId peer, Connection connection, Inbox::Limits limit
 void Link::start() {
   socket_.non_blocking(true);
   fix_receive_buffer(socket_.native_handle());
+  if (is_within_machine(socket_)) probe_seldom(socket_.native_handle());
   read();
 }
 

@@ -40,6 +40,10 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
       Instant now, std::uint64_t messages, const std::function<bool()>& is_machine_heard) {
     return watch_.find_fault(socket_.native_handle(), now, messages, is_machine_heard);
   }
+  // Neither that nor collect_loans() has anything to do until the next payload is sent.
+  [[nodiscard]] bool is_at_rest() const {
+    return watch_.is_at_rest() && (!lender_ || lender_->lent_bytes() == 0);
+  }
   // Whether something has just come on this link from the machine at the far end of `other`.
   [[nodiscard]] bool hears_machine_of(const Link& other);
   [[nodiscard]] std::uint64_t messages_received() const { return messages_received_; }
@@ -69,7 +73,7 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
   Socket socket_;
   std::optional<Inbox> inbox_;  // None once closed.
   Outbox outbox_;
-  LinkWatch watch_;
+  LinkWatch watch_{is_within_machine(socket_)};
   std::uint64_t* borrowed_bytes_ = nullptr;  // Null unless it shares memory.
   bool has_offered_ = false;
   std::unique_ptr<Lender> lender_;

@@ -14,9 +14,10 @@ constexpr Duration kLongestQueue = 10s;
 std::optional<std::string_view> LinkWatch::find_fault(
     int socket, Instant now, std::uint64_t messages,
     const std::function<bool()>& is_machine_heard) {
+  if (is_at_rest()) return std::nullopt;
   if (now < answers_until_ && (!owes_payload_ || now - looked_ < kLookEvery)) return std::nullopt;
   const Sending sending = sending_of(socket);
-  if (!sending.time_to_answer && (sending.silence > kLongestQueue || !is_machine_heard())) {
+  if (!is_within_machine_ && !sending.time_to_answer && (sending.silence > kLongestQueue || !is_machine_heard())) {
     return "its machine does not answer";
   }
   looked_ = now;

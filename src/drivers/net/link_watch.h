@@ -13,6 +13,10 @@ namespace trainline::net {
 // those that owe bytes and carry none. A paused peer takes no bytes either, but it is silent.
 class LinkWatch {
  public:
+  explicit LinkWatch(bool is_within_machine = false) : is_within_machine_(is_within_machine) {}
+
+  // No fault can be found until the next payload.
+  [[nodiscard]] bool is_at_rest() const { return is_within_machine_ && !owes_payload_; }
   // A payload has been queued.
   void on_payload() { owes_payload_ = true; }
 
@@ -25,6 +29,7 @@ class LinkWatch {
  private:
   bool is_stuck(const Sending& sending, Instant now, std::uint64_t messages);
 
+  bool is_within_machine_;
   Instant looked_{};
   Instant answers_until_{};
   bool owes_payload_ = false;

@@ -11,6 +11,8 @@
 #include <nlohmann/json.hpp>
 #include <random>
 #include <ranges>
+#include <set>
+#include <utility>
 
 #include "config/addresses.h"
 #include "config/roster.h"
@@ -85,6 +87,7 @@ class SocketHost::Loop final : public net::Link::Owner {
     const bool bulk = is_bulk(message);
     if (bulk) count_bulk(bulk_sent_, payload);
     net::Link& link = bulk ? peer->second.for_bulk() : *peer->second.links.front();
+    if (!payload.empty() && link.is_at_rest()) watched_.insert(to);
     link.send({.message = encoded,
                .payload = std::move(payload),
                .checked = bulk,
@@ -147,6 +150,7 @@ class SocketHost::Loop final : public net::Link::Owner {
       }
       dialers_.try_emplace(peer, context_, config_, self_, peer, std::move(hooks));
     }
+    may_lack_links_ = true;
   }
 
   void follow_roster() {
@@ -216,13 +220,20 @@ class SocketHost::Loop final : public net::Link::Owner {
     if (adopt_roster(config_)) follow_roster();
     if (listener_) listener_->poll(time);
     break_faulty_links();
-    for (const auto& [id, peer] : peers_) peer.for_bulk().collect_loans();
+    std::erase_if(watched_, [this](NodeId id) {
+      const Peer& peer = peers_.at(id);
+      peer.for_bulk().collect_loans();
+      return std::ranges::all_of(peer.links, &net::Link::is_at_rest);
+    });
     if (time - trimmed_ >= kTrimEvery) {
       trimmed_ = time;
       workers_.offload(Pool::read, trim_recycled_buffers, {});
     }
+    if (!std::exchange(may_lack_links_, false)) return;
     for (auto& [peer, dialer] : dialers_) {
-      if (peers_.contains(peer) || !belongs(peer)) continue;
+      if (peers_.contains(peer)) continue;
+      may_lack_links_ = true;
+      if (!belongs(peer)) continue;
       dialer.poll(time);
       bring_forward(next_poll_, kDialWithin);
     }
@@ -238,7 +249,8 @@ class SocketHost::Loop final : public net::Link::Owner {
   void break_faulty_links() {
     std::map<NodeId, std::string_view> faults;
     const Instant real = std::chrono::steady_clock::now();
-    for (const auto& [id, peer] : peers_) {
+    for (const NodeId id : watched_) {
+      const Peer& peer = peers_.at(id);
       const std::uint64_t messages = peer.links.front()->messages_received();
       for (const auto& link : peer.links) {
         const auto is_heard = [&] { return hears_machine_of(*link); };
@@ -258,6 +270,7 @@ class SocketHost::Loop final : public net::Link::Owner {
       on_broken(peer, "it has called again");
     }
     auto& links = peers_.emplace(peer, Peer{{}, order, rank}).first->second.links;
+    watched_.insert(peer);
     const auto open = [&](net::Connection connection) {
       const auto limits = peer.role == Role::client ? kFromClients : kFromNodes;
       links.emplace_back(std::make_shared<net::Link>(*this, peer, std::move(connection), limits))
@@ -278,6 +291,8 @@ class SocketHost::Loop final : public net::Link::Owner {
   void on_broken(NodeId peer, std::string_view cause) override {
     for (const auto& link : peers_.at(peer).links) link->close();
     peers_.erase(peer);
+    watched_.erase(peer);
+    may_lack_links_ = true;
     if (dialers_.contains(peer)) bring_forward(next_poll_, kPollAfter / 2);
     const bool routine = self_.role == Role::client || peer.role == Role::client;
     spdlog::log(routine ? spdlog::level::debug : spdlog::level::info, "link to {} is down: {}",
@@ -368,6 +383,7 @@ class SocketHost::Loop final : public net::Link::Owner {
       for (const auto& link : peer.links) link->finish();
     }
     peers_.clear();
+    watched_.clear();
     workers_.stop();
     to_self_.clear();
   }
@@ -390,6 +406,8 @@ class SocketHost::Loop final : public net::Link::Owner {
   std::map<NodeId, net::Dialer> dialers_;
   std::uint64_t shared_bytes_ = 0;  // Received through shared memory.
   std::map<NodeId, Peer> peers_;
+  std::set<NodeId> watched_;  // The peers that have a link which is not at rest.
+  bool may_lack_links_ = true;
   std::deque<std::pair<Message, Bytes>> to_self_;
   std::uint64_t news_identity_ = 0;  // Of the last roster that was taken.
   std::uint64_t news_revision_ = 0;

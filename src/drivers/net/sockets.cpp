@@ -29,6 +29,18 @@ void tune(int socket) {
              kCongestionControl.size());
 }
 
+bool is_within_machine(const Socket& socket) {
+  ErrorCode here, there;
+  const bool is_same =
+      socket.local_endpoint(here).address() == socket.remote_endpoint(there).address();
+  return is_same && !here && !there;
+}
+
+void probe_seldom(int socket) {
+  constexpr int kIdleSeconds = 60;
+  set(socket, IPPROTO_TCP, TCP_KEEPIDLE, kIdleSeconds);
+}
+
 void reset(Socket& socket) {
   ErrorCode ignored;
   socket.set_option(Socket::linger(true, 0), ignored);

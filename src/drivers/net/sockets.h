@@ -29,6 +29,11 @@ struct Connections {
 // Sets the options that every link has. Accepted sockets inherit them from their listener.
 void tune(int socket);
 
+// Both ends of the connection have one address, so no machine or cable between them can fail.
+bool is_within_machine(const Socket& socket);
+// For such a connection. A rare probe still finds a reset that a full queue has dropped.
+void probe_seldom(int socket);
+
 // Closes with a reset, so that what is still queued is dropped and the port is free at once.
 void reset(Socket& socket);
 

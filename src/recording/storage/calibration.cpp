@@ -40,7 +40,8 @@ struct Job : std::enable_shared_from_this<Job> {
 
   std::uint32_t next_range = 0;
   std::vector<Verdict> due;  // Of the present range, last first.
-  std::shared_ptr<Survey> survey;
+  LedgerBlock range_ledger;
+  std::shared_ptr<Survey> survey;  // Null while its own disk has had every piece.
   std::vector<Bytes> pieces;
   // With gain stages, all but the last piece go in here as they come.
   std::optional<StageFrames> added;
@@ -141,13 +142,9 @@ struct Job : std::enable_shared_from_this<Job> {
             return it.good().contains(self->module) && (self->reads_all || self->is_next_due());
           });
           std::ranges::reverse(self->due);
-          self->reader.survey(
-              range, false,
-              [self](std::shared_ptr<Survey> survey) {
-                self->survey = std::move(survey);
-                self->advance();
-              },
-              *ledger);
+          self->range_ledger = *ledger;
+          self->survey.reset();
+          self->advance();
         });
   }
 
@@ -214,15 +211,34 @@ struct Job : std::enable_shared_from_this<Job> {
     if (!only_exposure || !index || all_fit(index->chunks, *only_exposure)) pieces.push_back(piece);
   }
 
+  // If each node asked all the others what they hold, a large hall would do little else.
   void gather_next() {
-    const Verdict verdict = std::move(due.back());
-    due.pop_back();
-    reader.gather(survey, verdict, {module_part(module)},
-                  [self = shared_from_this()](const std::optional<RangeReader::Pieces>& got) {
-                    if (!got) return self->done(std::nullopt);
-                    self->take(got->begin()->second.bytes);
-                    self->advance();
-                  });
+    const auto self = shared_from_this();
+    const Verdict& verdict = due.back();
+    const Part part = module_part(module);
+    const auto on_got = [self](const std::optional<RangeReader::Pieces>& got) {
+      if (!got) return self->survey ? self->done(std::nullopt) : self->ask_all_nodes();
+      self->due.pop_back();
+      self->take(got->begin()->second.bytes);
+      self->advance();
+    };
+    if (survey) return reader.gather(survey, verdict, {part}, on_got);
+    if (verdict.layout.node_of(part) != host.self().index) return ask_all_nodes();
+    const RangeKey range{dark_run, next_range - 1};
+    const auto own = std::make_shared<Survey>(Survey{.range = range});
+    own->pieces[verdict.key(range, part)] = {verdict.info(range, part, verdict.pieces[module]),
+                                             StorageSet::only(host.self().index)};
+    reader.copy_parts(own, verdict, {part}, on_got);
+  }
+
+  void ask_all_nodes() {
+    reader.survey(
+        {dark_run, next_range - 1}, false,
+        [self = shared_from_this()](std::shared_ptr<Survey> found) {
+          self->survey = std::move(found);
+          self->advance();
+        },
+        range_ledger);
   }
 
   // Notes in `record` which gains they are, so that the catalog can tell if modules got different

@@ -1,5 +1,6 @@
 #include "storage/constants_supply.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "catalog/layout.h"
@@ -44,7 +45,10 @@ void ConstantsSupply::advance() {
 void ConstantsSupply::advance(unsigned module) {
   const Want& want = wants_.at(module);
   if (want.is_computing) return;
-  if (host_.now() >= want.compute_at) return compute(module);
+  // Where all are slow, computing for the others would only make that worse.
+  if (making_.empty() && host_.now() >= std::max(want.compute_at, expected_by_)) {
+    return compute(module);
+  }
   if (want.is_copying) return;
   const Run* dark = catalog_.find(dark_run_);
   if (dark == nullptr || module >= dark->constants.size()) return finish(module, {}, {});
@@ -52,6 +56,7 @@ void ConstantsSupply::advance(unsigned module) {
   if (const Digest digest = dark->constants[module].digest; digest.size != 0) {
     if (has_room_for(digest.size)) copy(module, digest, StorageSet::only(maker));
   } else if (maker == host_.self().index || dark->deleted) {
+    making_.insert(module);
     compute(module);
   }
 }
@@ -109,6 +114,10 @@ void ConstantsSupply::compute_some() {
 
 void ConstantsSupply::finish(unsigned module, std::optional<Piece> piece,
                              std::optional<ModuleConstants> record) {
+  if (making_.contains(module)) {
+    making_.erase(module);
+    expected_by_ = host_.now() + (host_.now() - began_);
+  }
   if (auto want = wants_.extract(module)) want.mapped().done(std::move(piece), std::move(record));
 }
 

@@ -56,6 +56,9 @@ class ConstantsSupply : public std::enable_shared_from_this<ConstantsSupply> {
   std::map<unsigned, Want> wants_;  // By module.
   std::deque<unsigned> to_compute_;
   std::size_t computing_ = 0;
+  ModuleSet making_;  // Those that it computes for all their holders.
+  Instant began_ = host_.now();
+  Instant expected_by_{};  // When the others have had twice as long as this node needed.
 };
 
 }  // namespace trainline

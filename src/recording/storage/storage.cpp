@@ -5,6 +5,8 @@
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
+
+#include <algorithm>
 #include "storage/retention.h"
 
 namespace trainline {
@@ -83,9 +85,10 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                      report.storage.promised = guard_.copy().promised();
                      report.storage.copied = guard_.copy().on_disk().watermark();
                      report.storage.copied_change = guard_.copy().copied_change();
-                     for (unsigned index = 0; index < config_.hall.builders; ++index) {
-                       report.storage.has_builders |= host_.linked(builder_node(index));
-                     }
+                     report.storage.has_builders =
+                         std::ranges::any_of(senders_, [](NodeId it) {
+                           return it.role == Role::builder;
+                         });
                    },
                .on_entry = [this](std::string_view entry) { guard_.on_entry(entry); },
                .furthest = [this]() -> const Catalog& { return guard_.copy().furthest(); }}),

@@ -3,6 +3,8 @@
 #include <sched.h>
 
 #include <cstdlib>
+#include <fstream>
+#include <sstream>
 
 #include "net/link_watch.h"
 #include "net/sockets.h"
@@ -57,6 +59,36 @@ TEST(FullPort, ASilentConnectionIsKeptWhileItsMachineIsHeardOnAnother) {
     ASSERT_TRUE(eventually([&] { return has_fault(false); }));
     EXPECT_FALSE(has_fault(true));
     EXPECT_TRUE(eventually([&] { return has_fault(true); })) << "but not for ever";
+  });
+}
+
+std::uint64_t segments_sent() {
+  std::ifstream counters("/proc/thread-self/net/snmp");
+  std::string names, values;
+  while (std::getline(counters, names) && std::getline(counters, values) &&
+         !names.starts_with("Tcp:")) {
+  }
+  std::istringstream name_words(names), value_words(values);
+  std::string name, value;
+  while (name_words >> name && value_words >> value && name != "OutSegs") {
+  }
+  return std::stoull(value);
+}
+
+TEST(IdleLink, WithinOneMachineSendsNoProbes) {
+  in_own_network([] {
+    const Config config = test_hall();
+    const auto dials_frontend = [](NodeId peer) { return peer == frontend_node(0); };
+    TestPeer frontend(config, frontend_node(0), [](NodeId /*peer*/) { return false; });
+    TestPeer builder(config, builder_node(0), dials_frontend);
+    ASSERT_TRUE(builder.sees_links(frontend_node(0), {true}));
+    std::this_thread::sleep_for(500ms);  // For the last acknowledgements.
+    const std::uint64_t before = segments_sent();
+    std::this_thread::sleep_for(2s);
+    EXPECT_GT(before, 0U);
+    EXPECT_EQ(segments_sent(), before);
+    builder.send(frontend_node(0), Pull{});
+    EXPECT_TRUE(frontend.sees_messages(1));
   });
 }
 
