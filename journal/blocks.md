@@ -63,6 +63,44 @@ The same trimming lets a run stop at any ID, also within a block that is already
 | Turns of the builders | By train number | By cell, plus the block's offset in it, or slow triggers would all go to one builder |
 | Proof of step | For each train | The offer has each train's counter and stamp |
 
+## In the catalog and storage
+
+**No set of decided stretches was needed.** A verdict leaves no train of its block open, so an ID is decided exactly if some verdict's block covers it. The search goes back through the cell, and stops at the oldest open train. So snapshots have no new field, and runs without blocks keep their bytes.
+
+**Sums go by stretch.** A verdict is cut where a gap or a trim begins or ends, and one row stands for each stretch. Only results are added by train. Delays are sampled at eight trains of a block, each standing for those after it, so percentiles err on the slow side by up to an eighth of a block.
+
+**A late retuning** can fall inside a block that is already stored. Refusing the block would never end: its builder would make it again, with the tuning of its first train. Trimming it there would leave trains open that the front-ends have let go. So the catalog takes it, and drops the results from that train on. That is what becomes of a single train that an older tuning has filtered.
+
+**Adoption decides for neighbours too.** So the coordinator adopts a block only when it has made up its mind about all its open trains, and proposes the fullest of overlapping blocks first. A train that is no orphan holds the block up only for the patience, since IDs that stand still may never make it one. If two overlapping attempts each have a gap that the other has not, one gap counts, and the other's piece stays unlisted.
+
+**Files change only between cells.** A key does not say where its block ends, and overlapping blocks interleave. With cuts at any train, a block's live trains could have lain in the next file's span. For the same reason, storage takes a piece while any later train of its cell is open.
+
+**Overlaps are rare, so seeds alone hardly test them.** The first claim makes the other front-ends follow. Even with each front-end cutting at another length, 80 stormy seeds had 17 trimmed verdicts, and a catalog that does not trim was caught only at seed 92. With a rival for every block, 20 seeds had 677. Such a front-end is now built in CI. It needed one guard, against cutting a block that the front-end already has.
+
+An adoption without gaps was caught at seed 18 of the outages.
+
+## In the builder
+
+A block's fragment has a summary for each train, since its trains may differ in form and tuning. The builder takes it in as one piece, and measures each train in that piece without a copy. It makes the piece anew only if a train must be encoded again, or frames are dropped.
+
+**The proof of step** was the cost to remove. I first meant to send only each train's counter and stamp. But then a block in which anything is odd could not be judged as its trains would have been singly. So the offer has every train's whole evidence, each as its changes to the one before, and the builder can always fall back on the full proof.
+
+It spares that proof only inside a stretch whose first and last trains it has proved. Proving just the two ends would not do: a spurious trigger in place of a real one undoes itself before the block ends. So every interval in between is compared too. A test holds the outcome to that of the full proof, train by train, under random slips and gaps.
+
+| 18 modules, 256 steady trains, built at -O1 on a busy machine | Each train by itself | As a block |
+|---|---|---|
+| Full proofs | 256 | 2 |
+| CPU for a train, in three runs | 45, 51 and 55 µs | 4.0, 4.4 and 5.2 µs |
+| Remembered trains that a module sends for each | 11 | 5 |
+
+The first version spared proofs only while all modules were in step. One slipped counter would then have cost two cores at 40 kHz, for as long as it lasted. Now a module that is out of step at both ends, and keeps pace, counts as out of step in between. Modules without timestamps, and uneven triggers, still need the full proof for each train.
+
+**Gaps delay the first byte.** A piece must say what is missing, for adoption. So a block waits for every module's answer before any piece leaves, as trains of real detectors always have.
+
+**Which attempt has more** still goes by a count of modules. A module whose front-end has let go of some of the block's trains does not count. So such an attempt gives way to one that took them in time.
+
+At 5 kHz, with blocks of 128 and the same build, the builders spent 5.3 µs on each module's train. The kernel took 41% of that, the allocator and the rest of libc 17%, and joining checksums 6%.
+
 ## Not settled
 
 - With single triggers in a hall for 40 kHz, a range of 256 cells can have 262,144 verdicts, which stay in the catalog until it is sealed. Ranges must also end by time, or by their number of verdicts.

@@ -36,15 +36,19 @@ add_test(NAME Simulate.OutageWithAnEmptyDriveLost COMMAND simulate --machines --
 add_test(NAME Simulate.DiskFailsBelowTheFloor COMMAND simulate --machines --seeds 530172)
 add_test(NAME Simulate.CutBelowTheFloor COMMAND simulate --machines --seeds 590448)
 add_test(NAME Simulate.Sources COMMAND simulate --sources --seeds 1..200)
+add_test(NAME Simulate.Blocks COMMAND simulate --blocks --seeds 1..60)
+add_test(NAME Simulate.BlocksWithTriggers COMMAND simulate --blocks --triggers --seeds 1..100)
+add_test(NAME Simulate.BlocksWithOutages COMMAND simulate --blocks --outages --seeds 1..20)
+add_test(NAME Simulate.BlocksWithMachines COMMAND simulate --blocks --machines --seeds 1..20)
+add_test(NAME Simulate.Queues COMMAND simulate --queues --seeds 1..40)
 # Under sanitizers these take minutes, so they begin first.
 set_tests_properties(Simulate.Sources Simulate.Outages Simulate.Machines Simulate.Triggers1To250
                      Simulate.Triggers251To500 Simulate.Triggers501To750 Simulate.Triggers751To1000
-                     PROPERTIES COST 1000)
+                     Simulate.Blocks Simulate.BlocksWithTriggers PROPERTIES COST 1000)
 
-# Builds the simulator with one wrong line in a copy of a production file, whose object takes the
-# place of the library's, and tests that some seed then fails with `symptom`. Further arguments go
-# to the simulator.
-function(plant_bug name source right wrong symptom)
+# Builds the simulator with one line changed in a copy of a production file, whose object takes the
+# place of the library's.
+function(plant name source right wrong)
   set(planted ${CMAKE_CURRENT_BINARY_DIR}/planted/${name}.cpp)
   set(script ${CMAKE_CURRENT_SOURCE_DIR}/plant.cmake)
   add_custom_command(
@@ -58,6 +62,19 @@ function(plant_bug name source right wrong symptom)
   target_link_libraries(planted_${name} PRIVATE sim_main)
   set_target_properties(planted_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF
                         RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/planted)
+endfunction()
+
+# Blocks seldom overlap. Here each that a front-end cuts has a rival, made of one of its trains.
+set(rival "TrainKey{first.run, first.train + raw(first.train) / 8 % block_of(first, last).count * step, 1}")
+plant(rival_blocks recording/frontend/dispatch/block_cutter.cpp
+  "cuts.push_back(block_of(first, last))"
+  "first == last || buffer_.find(${rival}) ? void() : cuts.push_back(${rival}), cuts.push_back(block_of(first, last))")
+add_test(NAME Simulate.Catches.NothingIfBlocksOverlap
+         COMMAND planted_rival_blocks --blocks --outages --seeds 1..30)
+
+# Tests that some seed then fails with `symptom`. Further arguments go to the simulator.
+function(plant_bug name source right wrong symptom)
+  plant(${name} ${source} "${right}" "${wrong}")
   add_test(NAME Simulate.Catches.${name}
            COMMAND planted_${name} --seeds 1..20000 --most-failures 1 --symptom ${symptom} ${ARGN})
   set_tests_properties(Simulate.Catches.${name} PROPERTIES
@@ -74,11 +91,11 @@ plant_bug(ack_of_failed_fsync recording/storage/storage.cpp
   "called saved, but not durable")
 plant_bug(early_release recording/frontend/frontend.cpp
   "dispatcher_.on_pull(builder, *fragment,"
-  "pull.offset + sent == fragment->size() ? buffer_.drop(pull.key, Reason::no_builder) : dispatcher_.on_pull(builder, *fragment,"
+  "pull.offset + sent == stream.size() ? buffer_.drop(pull.key, Reason::no_builder) : dispatcher_.on_pull(builder, *fragment,"
   "one fault cost too much")
 plant_bug(no_compare_and_swap recording/catalog/rules/verdicts.cpp
-  "if (run->has_verdict(verdict.train)"
-  "if (false"
+  "run->closed_in(verdict.train_key(run->id))"
+  "{}"
   "has a second verdict")
 plant_bug(delete_before_add recording/storage/range_repair.cpp
   "extras_can_go_ = is_settled_ && is_promised"
@@ -130,8 +147,8 @@ plant_bug(discard_past_the_end recording/storage/retention.cpp
   "return is_past_the_end(catalog, range) || run->deleted &&"
   "with no keep promise" --outages)
 plant_bug(drop_lost_trains recording/storage/retention.cpp
-  "return Fate::unlisted"
-  "return Fate::superseded"
+  "may_be_wanted ?"
+  "run.verdict_of(key.train, ledger) && run.verdict_of(key.train, ledger)->saved() && may_be_wanted ?"
   "with no keep promise" --outages)
 plant_bug(lose_on_any_nodes_word recording/control/runs/storage_word.cpp
   "<= protection.floor.any"
@@ -177,3 +194,19 @@ plant_bug(summaries_of_two_tunings recording/builder/assembly.cpp
   "return summary.basis =="
   "return summary.basis.has_value() || summary.basis =="
   "has wrong spots")
+plant_bug(dropped_gap recording/builder/missing_trains.cpp
+  "all_.push_back({gap.trains,"
+  "if (gap.trains.offset == 0) all_.push_back({gap.trains,"
+  "has no frames of module" --blocks --triggers)
+plant_bug(slip_inside_a_block recording/builder/block_step.cpp
+  "offered.evidence.whole(*place)"
+  "offered.evidence.whole(0)"
+  "mixes triggers" --blocks --triggers)
+plant_bug(untrimmed_block recording/catalog/rules/verdicts.cpp
+  "run->closed_in(verdict.train_key(run->id))"
+  "run->closed_in({run->id, verdict.train, run->has_verdict(verdict.train) || run->last_of(verdict) > run->last.value_or(kNoHorizon) ? verdict.block.count : 0})"
+  "has a second verdict" --blocks --storms)
+plant_bug(adoption_without_gaps recording/protocol/survey/found_block.cpp
+  "!(gap.modules & own).empty()"
+  "false"
+  "a wrong number of frames" --blocks --outages)

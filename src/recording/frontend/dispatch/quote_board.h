@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -51,10 +52,19 @@ class QuoteBoard {
 
   // Small trains that come quickly are routed and offered in bunches, so that their messages share
   // packets and wake-ups.
+  //
+  // Blocks take turns by their cell and their offset in it. By the cell alone, the short blocks of
+  // slow triggers would all go to one builder.
   [[nodiscard]] Route route(TrainId train) const {
-    return {TrainId{raw(train) / step_ / bunch_}, count_};
+    const std::uint64_t number = raw(train) / step_;
+    return {TrainId{number / bunch_ / times_.block + number % times_.block}, count_};
   }
-  [[nodiscard]] Duration bunch_time() const { return period_ * static_cast<Duration::rep>(bunch_); }
+  // The beam whose first offers may go out together. A front-end makes those of a backlog only once
+  // in a tick, so with less than this, small blocks would never catch up.
+  [[nodiscard]] Duration bunch_time() const {
+    const Duration time = period_ * static_cast<Duration::rep>(bunch_ * times_.block);
+    return times_.block > 1 ? std::max(time, times_.renewal) : time;
+  }
   [[nodiscard]] TrainId first_of_bunch(TrainId train) const {
     return train - raw(train) % (step_ * bunch_);
   }

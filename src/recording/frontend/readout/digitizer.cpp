@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 #include <ranges>
 
 #include "catalog/constants_coverage.h"
+#include "catalog/ledger_row.h"
 #include "catalog/pulse_plan.h"
 #include "sources/burst.h"
 
@@ -19,12 +21,6 @@ constexpr Duration kShortestPause = 50ms;
 // A train that has waited this part of the buffer's time for a core is left for its builder to
 // judge.
 constexpr int kBehindAfterPart = 4;
-
-// A module whose IDs run ahead may have had a builder ask for the train before its time.
-bool may_still_come(const Fragment& fragment) {
-  return fragment.state == Fragment::State::expected ||
-         (fragment.state == Fragment::State::gone && fragment.why_gone == Reason::other_ids);
-}
 
 // Why these are not the frames of the run's pulses, or would get other cells' offsets. With gain
 // stages, any cell has its constants.
@@ -72,8 +68,12 @@ bool is_abandoned(const Run& run, Duration patience) {
 
 // 0 if the run is not known to have a train of the module.
 TrainId last_saved(const Run& run, unsigned module) {
-  for (const auto& [train, verdict] : run.verdicts | std::views::reverse) {
-    if (verdict.good().contains(module)) return train;
+  for (const Verdict& verdict : run.verdicts | std::views::values | std::views::reverse) {
+    if (!verdict.present().contains(module)) continue;
+    const std::vector<LedgerRow> rows = rows_of(verdict, run.step());
+    for (const LedgerRow& row : rows | std::views::reverse) {
+      if (row.good().contains(module)) return row.train;
+    }
   }
   // Storage may have taken the verdicts.
   const bool has_all = run.tally.complete != 0 && run.tally.complete == run.tally.total();
@@ -84,14 +84,14 @@ TrainId last_saved(const Run& run, unsigned module) {
 
 Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Duration patience, Feed feed,
                      const Catalog& catalog, ModuleRecipes& recipes, FragmentBuffer& buffer,
-                     Finished finished)
+                     BlockCutter& cutter)
     : host_(host),
       detector_(detector),
       patience_(patience),
       catalog_(catalog),
       recipes_(recipes),
       buffer_(buffer),
-      finished_(std::move(finished)),
+      cutter_(cutter),
       samples_(host, detector.shape),
       demand_{.lacks = [this](TrainKey train) { return lacks(train); }},
       ids_(detector, {.believed = std::bind_front(&Digitizer::on_believed, this),
@@ -106,6 +106,7 @@ Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Duration patien
                        .encoded = std::bind_front(&Probation::add, &probation_)}),
       intake_(detector, [this, post = std::move(feed.post)] { post([this] { collect(); }); }),
       source_(std::move(feed.source)) {
+  if (detector.sends_series()) series_.emplace(detector, catalog, born_);
   started_after_ = newest_train();
   source_->start(intake_, demand_);
 }
@@ -113,7 +114,8 @@ Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Duration patien
 Duration Digitizer::advance() {
   state_demand();
   sort_waiting();
-  const Duration rest = source_->on_tick();
+  Duration rest = source_->on_tick();
+  if (series_) rest = std::min(rest, take_images(*series_));
   // The source speaks first, so that every train that it calls delivered is then collected.
   const SourceState state = source_->state();
   if (state.behind) behind_at_ = host_.now();
@@ -128,9 +130,23 @@ Duration Digitizer::advance() {
   return group.trains() > 1 && !demand_.windows.empty() ? std::min(rest, group.time()) : rest;
 }
 
+// It takes no more than can be encoded and kept, since the detector can keep the rest.
+Duration Digitizer::take_images(SeriesIntake& series) {
+  const std::size_t fitting = (std::min(buffer_.free_slots(), buffer_.slots()) + 1) / 2;
+  const std::size_t room = fitting - std::min(fitting, encoding_.trains().size());
+  for (auto& [key, train, arrived, is_time_doubtful] :
+       series.advance(*source_, room, {host_.now(), clock_.now()})) {
+    take_into_run(
+        key, std::move(train),
+        {.triggered_at = arrived, .is_time_doubtful = is_time_doubtful || clock_.is_doubtful()});
+  }
+  return series.rest();
+}
+
 void Digitizer::on_peek(NodeId builder, const Peek& peek) {
   if (!catalog_.open_runs().empty()) return samples_.refuse(builder, peek);
   samples_.add(builder, peek);
+  if (series_) return samples_.answer(peek.train, series_->take_sample(peek.frames), {});
   for (const Waiting& waiting : waiting_ | std::views::values) {
     if (waiting.train.train == peek.train && !waiting.train.run) answer_peeks(waiting.train);
   }
@@ -148,10 +164,7 @@ void Digitizer::on_finding(const StepFinding& finding) {
   std::optional<TrainId>& left_after = share->second.left_after;
   if (finding.kind == astray) {
     left_after = std::min(left_after.value_or(kNoHorizon), train - detector_.beat.step);
-    const Fragment* fragment = buffer_.find(finding.train);
-    if (fragment != nullptr && fragment->state == Fragment::State::present) {
-      drop(finding.train, {Reason::other_ids});
-    }
+    cutter_.discard_astray(finding.train);
   } else if (finding.kind == in_step && left_after && train > *left_after) {
     left_after.reset();
     share->second.has_jumped = false;
@@ -159,10 +172,16 @@ void Digitizer::on_finding(const StepFinding& finding) {
   }
 }
 
-void Digitizer::on_claim(TrainKey train) {
-  const auto found = waiting_.find(train.train);
-  if (found != waiting_.end() && try_to_place(found->second, train.run)) waiting_.erase(found);
+void Digitizer::on_claim(TrainKey block) {
+  const TrainId last = buffer_.extent_of(block).last().train;
+  for (auto it = waiting_.lower_bound(block.train); it != waiting_.end() && it->first <= last;) {
+    it = try_to_place(it->second, block.run) ? waiting_.erase(it) : std::next(it);
+  }
   encoding_.run();
+}
+
+std::optional<WhyGone> Digitizer::why_passed(TrainKey train) const {
+  return has_passed(train) ? std::optional(account_of(why_absent(train))) : std::nullopt;
 }
 
 bool Digitizer::has_passed(TrainKey train) const {
@@ -170,6 +189,7 @@ bool Digitizer::has_passed(TrainKey train) const {
   if (found == shares_.end() || is_on_its_way(train)) return false;
   if (std::ranges::count(demand_.windows, train.run, &Demand::Window::run) == 0) return true;
   if (!detector_.gives_train_ids()) return train.train <= read_through_;
+  if (series_) return series_->has_passed(train);
 
   const Share& share = found->second;
   if ((share.has_joined || share.left_after) && train.train <= newest_delivered_) return true;
@@ -180,11 +200,12 @@ bool Digitizer::has_passed(TrainKey train) const {
     return true;
   }
   // The builder that asks has the train from another module, so this one's is due.
-  const Fragment* asked = buffer_.find(train);
-  return asked != nullptr && host_.now() - asked->since > patience;
+  const auto asked = cutter_.standing_of(train);
+  return asked && host_.now() - asked->since > patience;
 }
 
 ReadoutFault Digitizer::why_absent(TrainKey train) const {
+  if (series_) return series_->why_absent(train);
   if (shedding()) return {Reason::overload};
   const Run* run = catalog_.find(train.run);
   if (auto fault = ids_.absences().find(train.train)) return *fault;
@@ -211,6 +232,7 @@ ReadoutFault Digitizer::why_absent(TrainKey train) const {
 
 std::vector<TrainSpan> Digitizer::unannounced() const {
   std::vector<TrainSpan> spans;
+  if (series_) return spans;
   TrainId known_through = started_after_;
   for (const auto& [id, share] : shares_) {
     const Run* run = catalog_.find(id);
@@ -233,12 +255,13 @@ std::vector<std::pair<TrainId, ReadoutFault>> Digitizer::absent_trains() {
   if (!detector_.gives_train_ids()) return absent;
   for (const auto& [id, so_far] : progress()) {
     const Run* run = catalog_.find(id);
-    if (run == nullptr) continue;
+    if (run == nullptr || !shares_.contains(id)) continue;
     const TrainId last =
-        std::min(run->last.value_or(kNoHorizon), std::max(so_far.through, run->newest_decided));
+        std::min(run->last.value_or(kNoHorizon),
+                 series_ ? so_far.through : std::max(so_far.through, run->newest_decided));
     const auto is_known = [&](TrainId train) {
       return !run->contains(train) || run->has_verdict(train) || buffer_.knows({run->id, train}) ||
-             is_on_its_way({run->id, train});
+             cutter_.standing_of({run->id, train}) || is_on_its_way({run->id, train});
     };
     Share& share = shares_.at(id);
     std::erase_if(share.absent, is_known);
@@ -252,16 +275,10 @@ std::vector<std::pair<TrainId, ReadoutFault>> Digitizer::absent_trains() {
   return absent;
 }
 
-void Digitizer::drop(TrainKey train, const ReadoutFault& fault) {
-  buffer_.drop(train, fault.reason);
-  Fragment& fragment = buffer_.expect(train);
-  fragment.lost_packets = fault.lost_packets;
-  fragment.detail = detail_of(fault);
-}
-
-std::string Digitizer::detail_of(const ReadoutFault& fault) const {
-  if (fault.cause.empty()) return {};
-  return fmt::format("at {}, the detector {:.300}", node_name(host_.self()), fault.cause);
+WhyGone Digitizer::account_of(const ReadoutFault& fault) const {
+  if (fault.cause.empty()) return {fault.reason, fault.lost_packets};
+  return {fault.reason, fault.lost_packets,
+          fmt::format("at {}, the detector {:.300}", node_name(host_.self()), fault.cause)};
 }
 
 std::string Digitizer::complaint() {
@@ -272,6 +289,7 @@ std::string Digitizer::complaint() {
 
 // One train shows nothing yet of the module's clock or its rhythm.
 std::optional<Sending> Digitizer::sending() const {
+  if (series_) return series_->sending({host_.now(), clock_.now()});
   if (trains_believed_ < 2) return std::nullopt;
   Sending sending{.newest = {newest_delivered_, clock_.time_of(newest_triggered_)},
                   .silence = state_.has_backlog ? 0ns : host_.now() - believed_at_,
@@ -292,6 +310,7 @@ std::optional<Sending> Digitizer::sending() const {
 }
 
 std::map<RunId, RunProgress> Digitizer::progress() const {
+  if (series_) return series_->progress();
   std::map<RunId, RunProgress> all;
   if (!detector_.gives_train_ids()) return all;
   for (const auto& [run, share] : shares_) {
@@ -325,6 +344,7 @@ std::vector<std::string> Digitizer::warnings() {
     found.push_back("the detector " +
                     other_frame_count(shape, pattern_.frames, shape.frames).cause);
   }
+  if (series_) std::ranges::move(series_->warnings(host_.now()), std::back_inserter(found));
   if (stalled()) found.emplace_back("the detector does not finish its readout");
   return found;
 }
@@ -534,9 +554,9 @@ bool Digitizer::fits(const Demand::Window& window, const ReadTrain& delivery,
   }
   const Share& share = shares_.at(window.run);
   if (!share.left_after) return share.has_joined;
-  const Fragment* asked = buffer_.find({window.run, delivery.train});
+  const auto asked = cutter_.standing_of({window.run, delivery.train});
   return delivery.train > *share.left_after &&
-         (is_asked_for || (asked != nullptr && asked->state == Fragment::State::expected));
+         (is_asked_for || (asked && asked->state == Fragment::State::expected));
 }
 
 // False if the train must wait on.
@@ -550,7 +570,7 @@ bool Digitizer::try_to_place(Waiting& waiting, std::optional<RunId> asking) {
     }
     waiting.train.run = run->id;
     if (const auto encoded = std::exchange(waiting.encoded, std::nullopt)) {
-      waiting.train.frames = encoded->encoder->restore(encoded->frames);
+      waiting.train.frames = encoded->encoder->restore(encoded->train);
     }
     Evidence evidence = waiting.entry.evidence;
     const Share& share = shares_.at(window.run);
@@ -589,8 +609,8 @@ void Digitizer::take_into_run(TrainKey train, ReadTrain delivery, const Evidence
     if (!detector_.gives_train_ids()) warn(train.train, delivery.fault.cause);
   }
   const bool is_encoding = is_on_its_way(train);
-  if (const Fragment* known = buffer_.find(train);
-      is_encoding || (known != nullptr && !may_still_come(*known))) {
+  if (const auto known = cutter_.standing_of(train);
+      is_encoding || (known && !known->may_still_come())) {
     // Builders may have begun on the first, or have been told that there is none.
     if (delivery.outcome == Outcome::whole &&
         (is_encoding || known->state == Fragment::State::present)) {
@@ -606,12 +626,8 @@ void Digitizer::take_into_run(TrainKey train, ReadTrain delivery, const Evidence
     if (!shed) return;
     train = *shed;
   }
-  if (delivery.outcome == Outcome::failed) {
-    drop(train, delivery.fault);
-  } else {
-    buffer_.drop(train, Reason::overload);
-  }
-  finished_(train);
+  const bool has_failed = delivery.outcome == Outcome::failed;
+  cutter_.add_gap(train, has_failed ? account_of(delivery.fault) : WhyGone{Reason::overload});
 }
 
 std::shared_ptr<const ModuleEncoder> Digitizer::encoder_for(TrainKey train, Duration waited) {
@@ -623,14 +639,12 @@ std::shared_ptr<const ModuleEncoder> Digitizer::encoder_for(TrainKey train, Dura
 
 void Digitizer::on_encoded(TrainKey train, EncodingQueue::Encoded encoded,
                            const Evidence& evidence) {
-  EncodedFragment fragment(encoded.frames);
-  encoded_bytes_ += fragment.size();
+  encoded_bytes_ += encoded.train.size();
   if (encoded.encoder->recipe().form != Processing::photons) let_go_of_frames(train, encoded);
   if (!lacks(train)) return;
   const bool catching_up = host_.now() - behind_at_ < detector_.buffer / 2;
-  const bool needs_tending = buffer_.admit(train, std::move(fragment), catching_up, evidence);
+  cutter_.add(train, std::move(encoded.train), evidence, catching_up);
   if (catching_up && was_announced_too_late(train)) buffer_.note_late_run();
-  if (needs_tending) finished_(train);
 }
 
 // Trains are encoded in the order in which they were placed, so the search is short.
@@ -664,15 +678,16 @@ bool Digitizer::is_on_its_way(TrainKey train) const {
 }
 
 std::set<TrainKey> Digitizer::on_their_way() const {
-  std::set<TrainKey> trains = encoding_.trains();
+  const std::vector<TrainKey> encoding = encoding_.trains().members();
+  std::set<TrainKey> trains(encoding.begin(), encoding.end());
   for (const auto& [train, held] : probation_.held()) trains.insert(train);
   return trains;
 }
 
 bool Digitizer::lacks(TrainKey train) const {
-  const Fragment* known = buffer_.find(train);
+  const auto known = cutter_.standing_of(train);
   return catalog_.open_runs().contains(train.run) && !catalog_.is_closed(train) &&
-         !is_on_its_way(train) && (known == nullptr || may_still_come(*known));
+         !is_on_its_way(train) && (!known || known->may_still_come());
 }
 
 void Digitizer::note_fault(TrainId train, std::string_view cause) {

@@ -8,11 +8,15 @@ namespace {
 // A job pays for a wake-up and for new Huffman codes, and takes a few milliseconds.
 constexpr std::size_t kMostBytesInJob = 8 << 20;
 constexpr std::size_t kMostFramesInJob = 128;
+// Large jobs that run at once slow each other down, since they wait for memory, and all front-ends
+// of a machine have theirs at the same moment. So frames wait this long for a core that is at work.
+constexpr Duration kWaitForSameCore = 25ms;
 
 }  // namespace
 
 void EncodingQueue::add(TrainKey train, std::vector<ReadFrame> frames, Evidence evidence) {
-  check(!frames.empty() && keys_.insert(train).second, "a train has frames, and is encoded once");
+  check(!frames.empty() && !keys_.contains(train), "a train has frames, and is encoded once");
+  keys_.insert(train);
   waiting_.push_back(
       std::make_shared<Train>(Train{train, std::move(frames), std::move(evidence), host_.now()}));
 }
@@ -26,10 +30,11 @@ std::optional<TrainKey> EncodingQueue::shed_beyond(std::size_t most) {
 }
 
 void EncodingQueue::run() {
-  while (jobs_ < Host::kMostEncoders) {
+  while (jobs_ < Host::kMostEncoders && needs_another_core()) {
     const std::shared_ptr<Job> job = next_job();
     if (!job) return;
     ++jobs_;
+    bytes_in_jobs_ += job->bytes;
     host_.offload(
         Host::Pool::encode,
         [job, encoder = job->places.front().first->encoder] {
@@ -38,10 +43,19 @@ void EncodingQueue::run() {
         [this, job](const std::exception_ptr& error) {
           if (error) std::rethrow_exception(error);  // It has run out of memory.
           --jobs_;
+          bytes_in_jobs_ -= job->bytes;
           finish(*job);
           run();
         });
   }
+}
+
+bool EncodingQueue::needs_another_core() const {
+  if (bytes_in_jobs_ < kMostBytesInJob / 2) return true;
+  const bool is_half_begun = begun_.back()->frames_begun < begun_.back()->frames.size();
+  if (!is_half_begun && waiting_.empty()) return false;
+  const Train& next = is_half_begun ? *begun_.back() : *waiting_.front();
+  return host_.now() - next.since >= kWaitForSameCore;
 }
 
 // The oldest with frames that are in no job.
@@ -64,8 +78,9 @@ std::shared_ptr<EncodingQueue::Job> EncodingQueue::next_job() {
   const std::shared_ptr<Train> first = next_train();
   if (!first) return nullptr;
   auto job = std::make_shared<Job>();
-  std::size_t room = std::clamp<std::size_t>(kMostBytesInJob / first->frames.front().words.size(),
-                                             1, kMostFramesInJob);
+  const ReadFrame& frame = first->frames.front();
+  std::size_t room = std::clamp<std::size_t>(
+      kMostBytesInJob / (frame.words.size() + frame.chunk.size()), 1, kMostFramesInJob);
   for (auto train = first; train && train->encoder == first->encoder; train = next_train()) {
     const std::size_t frames = std::min(room, train->frames.size() - train->frames_begun);
     job->stretches.push_back({train->key.train, static_cast<unsigned>(train->frames_begun),
@@ -73,6 +88,7 @@ std::shared_ptr<EncodingQueue::Job> EncodingQueue::next_job() {
     job->places.emplace_back(train, train->parts.size());
     train->parts.emplace_back();
     train->frames_begun += frames;
+    job->bytes += frames * train->encoder->recipe().shape.frame_bytes();
     room -= frames;
     if (room == 0) break;
   }
@@ -89,9 +105,11 @@ void EncodingQueue::finish(Job& job) {
     const std::shared_ptr<Train> train = std::move(begun_.front());
     begun_.pop_front();
     keys_.erase(train->key);
-    hooks_.encoded(train->key,
-                   {train->encoder->gather(train->key.train, train->parts), train->encoder},
-                   train->evidence);
+    hooks_.encoded(
+        train->key,
+        {train->encoder->gather(train->key.train, {train->parts.data(), train->parts.size()}),
+         train->encoder},
+        train->evidence);
   }
 }
 

@@ -1,23 +1,25 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <deque>
 #include <functional>
 #include <memory>
-#include <set>
+#include <optional>
 #include <vector>
 
+#include "frontend/dispatch/train_set.h"
 #include "processing/module/module_encoder.h"
 #include "protocol/node.h"
 
 namespace trainline {
 
-// Turns trains into fragments, on as many cores as that takes. A job is some consecutive frames,
+// Encodes trains, on as many cores as that takes. A job is some consecutive frames,
 // which may be of several trains. Jobs end in any order, and trains leave in the order in which
 // they came.
 class EncodingQueue {
  public:
   struct Encoded {
-    EncodedTrain frames;
+    EncodedTrain train;
     std::shared_ptr<const ModuleEncoder> encoder;
   };
   struct Hooks {
@@ -35,7 +37,7 @@ class EncodingQueue {
   // Drops the oldest train that no job has begun on, if more than `most` wait for that.
   std::optional<TrainKey> shed_beyond(std::size_t most);
 
-  [[nodiscard]] const std::set<TrainKey>& trains() const { return keys_; }
+  [[nodiscard]] const TrainSet& trains() const { return keys_; }
 
  private:
   struct Train {
@@ -44,7 +46,7 @@ class EncodingQueue {
     Evidence evidence;
     Instant since;
     std::shared_ptr<const ModuleEncoder> encoder;
-    std::vector<EncodedFrames> parts;  // One for each job that has begun.
+    boost::container::small_vector<EncodedFrames, 1> parts;  // One for each job that has begun.
     std::size_t frames_begun = 0;
     std::size_t frames_done = 0;
   };
@@ -52,8 +54,10 @@ class EncodingQueue {
     std::vector<ReadFrames> stretches;
     std::vector<std::pair<std::shared_ptr<Train>, std::size_t>> places;  // Of each in its `parts`.
     std::vector<EncodedFrames> results;
+    std::size_t bytes = 0;
   };
 
+  [[nodiscard]] bool needs_another_core() const;
   [[nodiscard]] std::shared_ptr<Train> next_train();
   [[nodiscard]] std::shared_ptr<Job> next_job();
   void finish(Job& job);
@@ -62,8 +66,9 @@ class EncodingQueue {
   Hooks hooks_;
   std::deque<std::shared_ptr<Train>> waiting_;
   std::deque<std::shared_ptr<Train>> begun_;  // Only the last can have frames that are in no job.
-  std::set<TrainKey> keys_;                   // Of both.
+  TrainSet keys_;                             // Of both.
   int jobs_ = 0;
+  std::size_t bytes_in_jobs_ = 0;
 };
 
 }  // namespace trainline
