@@ -53,6 +53,7 @@ The peak memory of a storage node, in MB, for three JUNGFRAU modules of 1024 × 
 
 ## What went wrong
 
+- A builder that asked a silent holder waited 2 s, which is a whole buffer, and a train lost a module. It now asks another after 0.3 s of silence.
 - Modules that a fetch leaves out first had no chunks in `offset.h5`. Our writer of chunk indexes needs every chunk, so they now share one frame of zeros.
 - The test of memory compared a second dark run with the first. But the second also holds the constants that it renews, which took 19 to 31 MB at the same length.
 - Copies came in while a node was at the peak of its own computing, which added 13 MB in one of nine trials. They now wait if memory is short.

@@ -2,6 +2,7 @@
 // the run's own form, and every result with the train's tuning.
 
 #include <algorithm>
+#include <map>
 
 #include "sim/script.h"
 
@@ -68,14 +69,20 @@ TEST_P(Encoding, BuildersOfAHealthyHallLoadNoConstants) {
   EXPECT_THAT(constants_on_builders(hall), testing::Each(0U));
 }
 
-TEST_P(Encoding, TrainsWaitForConstantsThatComeLate) {
+TEST_P(Encoding, NoTrainIsLostToASilentHolderOfConstants) {
   Hall& hall = open();
-  withhold_constants(hall);
+  std::map<NodeId, NodeId> asked_first;  // By builder.
+  hall.network.tap = [&](NodeId from, NodeId to, const Message& message) {
+    if (!std::holds_alternative<PieceOffer>(message)) return true;
+    if (to.role != Role::builder) return to != kOdd;
+    return asked_first.try_emplace(to, from).first->second != from;
+  };
   start({.trains = 5, .dark = true});
   hall.wait(5s);
   const auto& run = start({.trains = kTrains, .keep = Keep::hits});
-  until_trigger(run.first + 10);
-  EXPECT_EQ(run.tally.total(), 0U);
+  until_trigger(run.first + 12);
+  EXPECT_GT(run.tally.total(), 5U);
+  until([&] { return run.all_decided(); });
   hall.network.tap = nullptr;
   rest();
   EXPECT_EQ(run.tally.complete, kTrains);

@@ -17,7 +17,8 @@ std::optional<std::string_view> LinkWatch::find_fault(
   if (is_at_rest()) return std::nullopt;
   if (now < answers_until_ && (!owes_payload_ || now - looked_ < kLookEvery)) return std::nullopt;
   const Sending sending = sending_of(socket);
-  if (!is_within_machine_ && !sending.time_to_answer && (sending.silence > kLongestQueue || !is_machine_heard())) {
+  if (!is_within_machine_ && !sending.time_to_answer &&
+      (sending.silence > kLongestQueue || !is_machine_heard())) {
     return "its machine does not answer";
   }
   looked_ = now;

@@ -91,7 +91,8 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
       reader_(host, receiver_, config.hall.storage),
       constants_(host, mirror_.catalog(), reader_, &cache, config.detector.shape,
                  // Stages are given every frame, corrected.
-                 ModuleSet::first(stages == nullptr ? 0 : config.detector.shape.modules)),
+                 ModuleSet::first(stages == nullptr ? 0 : config.detector.shape.modules),
+                 &receiver_),
       desk_(host, constants_),
       recent_(host, config.hall.builder_memory_bytes / 4),
       analyst_(host, config, mirror_.catalog(), constants_, desk_, stages),

@@ -85,10 +85,8 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                      report.storage.promised = guard_.copy().promised();
                      report.storage.copied = guard_.copy().on_disk().watermark();
                      report.storage.copied_change = guard_.copy().copied_change();
-                     report.storage.has_builders =
-                         std::ranges::any_of(senders_, [](NodeId it) {
-                           return it.role == Role::builder;
-                         });
+                     report.storage.has_builders = std::ranges::any_of(
+                         senders_, [](NodeId it) { return it.role == Role::builder; });
                    },
                .on_entry = [this](std::string_view entry) { guard_.on_entry(entry); },
                .furthest = [this]() -> const Catalog& { return guard_.copy().furthest(); }}),

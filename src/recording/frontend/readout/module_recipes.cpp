@@ -18,8 +18,8 @@ ModuleRecipes::ModuleRecipes(Host& host, const Config& config, const Catalog& ca
       module_(host.self().index),
       receiver_(host, config.network, 0),
       reader_(host, receiver_, config.hall.storage),
-      constants_(host, catalog, reader_, nullptr, config.detector.shape, ModuleSet::only(module_)) {
-}
+      constants_(host, catalog, reader_, nullptr, config.detector.shape, ModuleSet::only(module_),
+                 &receiver_) {}
 
 void ModuleRecipes::on_message(NodeId storage, const Message& message, const Bytes& payload) {
   if (!reader_.on_message(storage, message)) receiver_.on_message(storage, message, payload);

@@ -9,7 +9,8 @@ namespace trainline {
 namespace {
 
 constexpr Duration kRetryAfter = 30ms;
-constexpr unsigned kAtOnce = 8;  // They come from different storage nodes.
+constexpr unsigned kAtOnce = 8;              // They come from different storage nodes.
+constexpr Duration kLongestSilence = 300ms;  // Trains may be waiting.
 constexpr Duration kKeepDemanded = 1min;
 
 }  // namespace
@@ -39,7 +40,22 @@ void ConstantsLoader::on_tick(RunId also) {
       drop_demanded(set);
     }
   }
+  pass_over_silent_holders();
   load_next();
+}
+
+void ConstantsLoader::pass_over_silent_holders() {
+  std::vector<Fetch> overdue;
+  for (const auto& [key, it] : fetches_) {
+    const Instant heard = std::max(it.asked, receiver_->last_heard(storage_node(it.node)));
+    if (host_.now() - heard > kLongestSilence && !(it.unasked & reader_.responsive()).empty()) {
+      overdue.push_back(it);
+    }
+  }
+  for (const Fetch& it : overdue) {
+    ++loading_;
+    fetch(it.wanted, it.unasked);
+  }
 }
 
 void ConstantsLoader::drop_demanded(Set& set) const {
@@ -132,7 +148,13 @@ void ConstantsLoader::load(const PieceInfo& wanted, StorageSet holders) {
 }
 
 void ConstantsLoader::fetch(const PieceInfo& wanted, StorageSet holders) {
+  if (const auto able = (holders & reader_.responsive()).members(); receiver_ && !able.empty()) {
+    const unsigned node = able[host_.random() % able.size()];
+    fetches_[wanted.key] = {wanted, node, holders - StorageSet::only(node), host_.now()};
+    holders = StorageSet::only(node);
+  }
   reader_.copy(wanted.key, wanted.digest, holders, [=, this](std::optional<Piece> fetched) {
+    fetches_.erase(wanted.key);
     if (!fetched) {
       const auto set = sets_.find(wanted.key.range.run);
       if (set != sets_.end()) set->second.failed.insert(wanted.key.part.index);
@@ -161,7 +183,7 @@ void ConstantsLoader::finish(const PieceInfo& wanted, const std::optional<Bytes>
     resume_at_ = host_.now() + kRetryAfter;
     return;
   }
-  set->second.modules[module].bytes = *bytes;
+  if (!set->second.loaded.contains(module)) set->second.modules[module].bytes = *bytes;
   set->second.failed.erase(module);
   set->second.loaded.insert(module);
   load_next();

@@ -19,11 +19,13 @@ class ConstantsLoader {
   };
 
   // It always has those of `modules`, and others on demand. `cache` may be null.
+  // Given the reader's `receiver`, it soon asks a second holder if the first is silent.
   ConstantsLoader(Host& host, const Catalog& catalog, RangeReader& reader, ConstantsCache* cache,
-                  const Shape& shape, ModuleSet modules)
+                  const Shape& shape, ModuleSet modules, const PieceReceiver* receiver = nullptr)
       : host_(host),
         catalog_(catalog),
         reader_(reader),
+        receiver_(receiver),
         cache_(cache),
         shape_(shape),
         modules_(modules) {}
@@ -46,6 +48,12 @@ class ConstantsLoader {
   void on_command(const Command& command) { choice_.on_command(command); }
 
  private:
+  struct Fetch {
+    PieceInfo wanted;
+    unsigned node = 0;
+    StorageSet unasked;  // Of its holders.
+    Instant asked{};
+  };
   struct Set {
     std::vector<Piece> modules;
     ModuleSet loaded;
@@ -60,17 +68,20 @@ class ConstantsLoader {
   void fetch(const PieceInfo& wanted, StorageSet holders);
   void finish(const PieceInfo& wanted, const std::optional<Bytes>& bytes);
   void load_next();
+  void pass_over_silent_holders();
   void load_some(RunId id, Set& set, ModuleSet wanted, unsigned at_once);
   void drop_demanded(Set& set) const;
 
   Host& host_;
   const Catalog& catalog_;
   RangeReader& reader_;
+  const PieceReceiver* receiver_;
   ConstantsCache* cache_;
   Shape shape_;
   ModuleSet modules_;
   DarkInUse choice_{catalog_, shape_};
   std::map<RunId, Set> sets_;
+  std::map<PieceKey, Fetch> fetches_;  // The latest for each.
   RunId in_use_{};
   unsigned turn_ = host_.self().index;  // Builders start at different modules.
   unsigned loading_ = 0;
