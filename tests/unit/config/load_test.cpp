@@ -119,6 +119,11 @@ TEST_F(Load, FilesAreSizedByBytesAndTimeUnlessTheirLengthIsSet) {
   EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 1000"), 4096);
   EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 1000, modules = 128"), 1024);
   EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 1000", "trains_per_file = 50"), 50);
+
+  const std::string small = "frames_per_train = 1, rows = 32, cols = 64, train_rate_hz = 2000";
+  EXPECT_EQ(trains(small, "block_trains = 64, trains_per_file = 100"), 128);
+  EXPECT_EQ(trains(small, "block_trains = 64"), 16384);
+  EXPECT_EQ(trains(small, "block_trains = 50"), 16400);
 }
 
 TEST_F(Load, ReadsAFileAsWindowsSavesIt) {
