@@ -15,7 +15,8 @@ constexpr Duration kWaitForSameCore = 25ms;
 }  // namespace
 
 void EncodingQueue::add(TrainKey train, std::vector<ReadFrame> frames, Evidence evidence) {
-  check(!frames.empty() && keys_.insert(train).second, "a train has frames, and is encoded once");
+  check(!frames.empty() && !keys_.contains(train), "a train has frames, and is encoded once");
+  keys_.insert(train);
   waiting_.push_back(
       std::make_shared<Train>(Train{train, std::move(frames), std::move(evidence), host_.now()}));
 }
@@ -104,9 +105,11 @@ void EncodingQueue::finish(Job& job) {
     const std::shared_ptr<Train> train = std::move(begun_.front());
     begun_.pop_front();
     keys_.erase(train->key);
-    hooks_.encoded(train->key,
-                   {train->encoder->gather(train->key.train, train->parts), train->encoder},
-                   train->evidence);
+    hooks_.encoded(
+        train->key,
+        {train->encoder->gather(train->key.train, {train->parts.data(), train->parts.size()}),
+         train->encoder},
+        train->evidence);
   }
 }
 
