@@ -82,12 +82,25 @@ A dead front-end can cost one more train its module: one whose last bytes were l
 - That a second copy within the cache would be nearly free. The slots pass between two cores' caches, and `memmove` was 76% of the ring's profile.
 - That the small program's TCP, at 800, was the figure to beat, so that a ring would halve the cost. It lacks the links' fixed buffers and low-water mark. I built the ring on that figure.
 
+## Why storage fell behind
+
+At a load of over 80, storage fell 4 to 9 s behind in 3 of 12 `photons` runs with loans, and in none of 8 over TCP. Its memory and CPU rose severalfold.
+
+To bring that about at will, builders and storage nodes were stopped for about 50 ms and then run for 15 or 20, over and over, under `bench/udp` at 300 or 400 Hz. **TCP then fell behind too.**
+Nine tenths of storage's loop went to page faults. A piece landed in a buffer for the largest piece, which is just over 1 MiB, and so got a huge page. Each waiting piece of 160 KB made the kernel clear 2 MiB, and a backlog fed itself.
+Now a whole piece of up to 1 MiB gets a buffer of its own size.
+
+| p99 to saved (s) | TCP: before | After | Loans: before | After |
+|---|---|---|---|---|
+| `photons` | 13.4 | 0.46, 0.52 | 26.5 | 0.47, 0.43 |
+| `offset` | 11.5 | 0.86 | 13.6 | 0.75 |
+
+My first guess was the grants. They last for 40 ms and three round trips under load, and a link with loans reported no such time, so a sender that waited longer for a core would be granted ever less.
+Links now time their loans. That did nothing for the fault above: 24.4 s against 26.5. With stops of 60 ms and runs of 6 it gave 0.69 s against 1.04, and TCP 0.96, in one run each.
+
 ## Before it becomes the default
 
-- Only the kills and pauses of front-ends, builders and storage nodes have been run with it, on small halls. All 39 passed. `--profile small-shared` and `hall-shared` run the whole suite.
+- Only the kills and pauses of front-ends, builders and storage nodes have been run with it, on small halls. They passed on both transports. It saves [about a tenth of the CPU](cpu-of-a-train.md#what-each-change-gained). `--profile small-shared` and `hall-shared` run the whole suite.
 - A copy takes the sender's `mmap_lock` for reading. So a sender that is held up while it maps memory holds up its receivers' loops. And if it dies during a copy, its receiver may be the one that tears down its memory. The first showed in 1 of 10,000 samples of the builders' loops, and a loop waited to map memory in 6 more, against none over TCP. The second was not measured.
-- **It may fare worse when starved of CPU.** `bench/udp --processing photons` at 400 to 600 Hz, at a load of over 80, showed no gain, and both ways lost trains. But in 3 of 12 runs with loans, and in none of 8 over TCP,
-  storage fell 4 to 9 s behind, and its memory and CPU rose severalfold. I did not find the cause, and so few runs cannot rule out chance.
 - Where Yama's `ptrace_scope` is above 0, a hall without root stays on TCP, and only `shared_memory_bytes` shows it. `PR_SET_PTRACER` with the supervisor's pid should help. The test machine has no Yama.
 - A receiver copies all payloads whose messages came in one read, which can be a whole grant of 16 MB, before it turns to another link.
-- Nodes of one host still each take the whole of `port_queue_kib`.
