@@ -1,10 +1,12 @@
 // Runs that begin on the trigger after another's last. `simulate --queues` plays them amid faults.
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 #include <vector>
 
 #include "catalog/run_queue.h"
+#include "sim/full_disks.h"
 #include "sim/jungfrau.h"
 #include "sim/script.h"
 
@@ -116,6 +118,25 @@ TEST_P(QueuedRuns, AllEndWithAStop) { expect_a_stop_to_end_them_all(open()); }
 
 TEST_P(QueuedRuns, AllEndWithAStopAlsoWithADetectorsOwnIds) {
   expect_a_stop_to_end_them_all(open_with_own_ids());
+}
+
+TEST_P(QueuedRuns, NeedRoomBehindThoseAheadAndEndWhenTheDisksAreFull) {
+  Hall& hall = open();
+  shrink_disks(hall);
+  const StartRequest request{.trains = 40, .may_queue = true};
+  const trainline::Run& first = start(request);
+  const auto reply = hall.await(hall.client().start(request), kLimit);
+  EXPECT_THAT(reply.value().cause, testing::HasSubstr("not enough room"));
+  for (Disk& disk : hall.disks) disk.capacity.reset();
+  expect_whole({&first});
+
+  const Runs runs = queue(300, 2, 5);
+  shrink_disks(hall);
+  until([&] { return std::ranges::all_of(runs, &trainline::Run::finished); });
+  for (const trainline::Run* run : runs) {
+    EXPECT_EQ(run->end_cause, EndCause::storage_full);
+    EXPECT_EQ(run->tally.total(), run == runs[0] ? run->tally.complete : 0);
+  }
 }
 
 TEST_P(QueuedRuns, CannotFollowARunWithNoEnd) {
