@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <stdexcept>
 #include <utility>
 #include <vector>
 
@@ -123,12 +124,12 @@ TEST_P(QueuedRuns, AllEndWithAStopAlsoWithADetectorsOwnIds) {
 TEST_P(QueuedRuns, NeedRoomBehindThoseAheadAndEndWhenTheDisksAreFull) {
   Hall& hall = open();
   shrink_disks(hall);
-  const StartRequest request{.trains = 40, .may_queue = true};
-  const trainline::Run& first = start(request);
-  const auto reply = hall.await(hall.client().start(request), kLimit);
-  EXPECT_THAT(reply.value().cause, testing::HasSubstr("not enough room"));
+  // Each would fit by itself.
+  EXPECT_THAT([&] { queue(25, 30, 25); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("not enough room")));
+  EXPECT_GE(raw(hall.catalog().newest_run()), 2U);
   for (Disk& disk : hall.disks) disk.capacity.reset();
-  expect_whole({&first});
+  rest();
 
   const Runs runs = queue(300, 2, 5);
   shrink_disks(hall);
