@@ -40,6 +40,7 @@ add_test(NAME Simulate.Blocks COMMAND simulate --blocks --seeds 1..60)
 add_test(NAME Simulate.BlocksWithTriggers COMMAND simulate --blocks --triggers --seeds 1..100)
 add_test(NAME Simulate.BlocksWithOutages COMMAND simulate --blocks --outages --seeds 1..20)
 add_test(NAME Simulate.BlocksWithMachines COMMAND simulate --blocks --machines --seeds 1..20)
+add_test(NAME Simulate.Queues COMMAND simulate --queues --seeds 1..40)
 # Under sanitizers these take minutes, so they begin first.
 set_tests_properties(Simulate.Sources Simulate.Outages Simulate.Machines Simulate.Triggers1To250
                      Simulate.Triggers251To500 Simulate.Triggers501To750 Simulate.Triggers751To1000
@@ -185,6 +186,10 @@ plant_bug(dropped_gap recording/builder/missing_trains.cpp
   "all_.push_back({gap.trains,"
   "if (gap.trains.offset == 0) all_.push_back({gap.trains,"
   "has no frames of module" --blocks --triggers)
+plant_bug(slip_inside_a_block recording/builder/block_step.cpp
+  "offered.evidence.whole(*place)"
+  "offered.evidence.whole(0)"
+  "mixes triggers" --blocks --triggers)
 plant_bug(untrimmed_block recording/catalog/rules/verdicts.cpp
   "run->closed_in(verdict.train_key(run->id))"
   "run->closed_in({run->id, verdict.train, run->has_verdict(verdict.train) || run->last_of(verdict) > run->last.value_or(kNoHorizon) ? verdict.block.count : 0})"
