@@ -51,7 +51,11 @@ void BlockCutter::add(TrainKey train, EncodedTrain encoded, const Evidence& evid
   if (const std::optional<Reason> refusal = buffer_.make_room(train, encoded.size(), catching_up)) {
     return add_gap(train, {*refusal});
   }
-  take(train, {State::present, host_.now(), buffer_.keep(std::move(encoded), evidence)});
+  SharedTrain frames = buffer_.keep(std::move(encoded), evidence);
+  // In an overload most are shed, which must cost far less than saving them.
+  const Run* run = catalog_.find(train.run);
+  if (run != nullptr && !run->settings.has_blocks() && buffer_.set_aside(train, frames)) return;
+  take(train, {State::present, host_.now(), std::move(frames)});
 }
 
 void BlockCutter::add_gap(TrainKey train, WhyGone why) {
@@ -199,8 +203,9 @@ void BlockCutter::cut_within(const Limits& limits) {
     std::optional<Contents> contents = gather(block);
     // Its trains may have come back from another block that overlapped it.
     const Fragment* known = buffer_.find(block);
-    if (known != nullptr && known->state == State::present) continue;
-    if (contents && buffer_.place(block, std::move(*contents))) hooks_.made(block);
+    if (!contents || (known != nullptr && known->state == State::present)) continue;
+    buffer_.place(block, std::move(*contents));
+    hooks_.made(block);
   }
 }
 
@@ -264,6 +269,7 @@ void BlockCutter::undo_tentative_cuts(TrainKey block) {
 
 void BlockCutter::forget_closed(TrainKey block) {
   buffer_.forget(block);
+  if (has_no_blocks()) return;
   for (const TrainKey other : buffer_.overlapping(block)) {
     if (catalog_.is_closed(other)) buffer_.forget(other);
   }
@@ -282,6 +288,7 @@ void BlockCutter::forget_closed() {
 }
 
 std::optional<BlockCutter::Standing> BlockCutter::standing_of(TrainKey train) const {
+  if (has_no_blocks() && !buffer_.knows(train)) return std::nullopt;
   if (const Standing* found = find_uncut(train)) return *found;
   std::optional<Standing> best;
   bool is_stored = false;

@@ -93,6 +93,7 @@ class BlockCutter {
     bool has_blocks = false;
   };
 
+  [[nodiscard]] bool has_no_blocks() const { return uncut_.empty() && buffer_.blocks().empty(); }
   void take(TrainKey train, Standing standing);
   [[nodiscard]] const Standing* find_uncut(TrainKey train) const;
   [[nodiscard]] Limits limits_of(TrainKey train) const;

@@ -24,21 +24,19 @@ SharedTrain FragmentBuffer::keep(EncodedTrain encoded, const Evidence& evidence)
   return std::make_shared<KeptTrain>(load_, host_.now(), std::move(encoded), evidence);
 }
 
-bool FragmentBuffer::place(TrainKey block, Contents contents) {
-  if (contents.kept() != 0 && block.count == 0 && has_bunches_ && !knows(block) && pressed()) {
-    anteroom_.add(block, contents.train_at(0));
-    return false;
-  }
+bool FragmentBuffer::set_aside(TrainKey train, const SharedTrain& frames) {
+  if (!has_bunches_ || !pressed() || knows(train)) return false;
+  anteroom_.add(train, frames);
+  return true;
+}
+
+void FragmentBuffer::place(TrainKey block, Contents contents) {
   Fragment& fragment = expect(block);
   check(fragment.state != Fragment::State::present, "a fragment that is present never changes");
-  if (contents.kept() != 0) {
-    mark_present(block, fragment, std::move(contents));
-    return true;
-  }
+  if (contents.kept() != 0) return mark_present(block, fragment, std::move(contents));
   fragment.why_gone = contents.gap_at(0).value();
   fragment.contents = contents.gaps().size() > 1 ? std::move(contents) : Contents();
   mark_gone(block, fragment, fragment.why_gone.reason);
-  return true;
 }
 
 void FragmentBuffer::expect_again(TrainKey block) {

@@ -33,9 +33,10 @@ class FragmentBuffer {
   std::optional<Reason> make_room(TrainKey train, std::size_t bytes, bool catching_up);
   // Call after `make_room`.
   SharedTrain keep(EncodedTrain encoded, const Evidence& evidence);
-  // The fragment is then present, or gone if it has only gaps. False if it waits in the anteroom,
-  // and so needs no tending yet.
-  bool place(TrainKey block, Contents contents);
+  // Of a train that travels singly. True if it now waits in the anteroom, and needs no tending yet.
+  bool set_aside(TrainKey train, const SharedTrain& frames);
+  // The fragment is then present, or gone if it has only gaps.
+  void place(TrainKey block, Contents contents);
   // Of a fragment that is gone, and whose trains are coming after all.
   void expect_again(TrainKey block);
   // The fragments so far came all at once, because word of their run was late.
