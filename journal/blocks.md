@@ -1,6 +1,6 @@
 # Blocks of trains
 
-**State: designed, and tried only in a small model. The hall does not use blocks yet.**
+**State: built for the detector's trains, and turned on by `hall.block_trains`. Dark runs and sources' trains travel singly.**
 
 ## The problem
 
@@ -101,15 +101,35 @@ The first version spared proofs only while all modules were in step. One slipped
 
 At 5 kHz, with blocks of 128 and the same build, the builders spent 5.3 µs on each module's train. The kernel took 41% of that, the allocator and the rest of libc 17%, and joining checksums 6%.
 
+## In the front-end
+
+**Every front-end cuts, and a cut is tentative.** The design had the others keep their trains uncut until a claim came. But uncut trains would have needed their own rules for shedding, patience, reports and waiting for the chooser. So each front-end cuts by the same rule, and the dispatcher treats the block as it treats a train. A claim or a verdict that overlaps a block of which no builder has heard undoes the cut. That is cheap, since the fragment is put together only when it is first offered.
+
+**A train's frames are shared**, and count in the buffer for as long as any block has them. So overlaps need no bookkeeping of memory.
+
+**A late block must not displace a stored one.** While the control nodes stall, front-ends let go of stored trains. A chooser that returns then offers them again under other keys. Answered with gaps, those attempts would lack the healthy modules, and could get their verdicts in first. So a front-end says `Closed` if all of the block is stored, and otherwise `Later`. Without that rule, all five seeds of `ALateChoosersBlocksDisplaceNoneThatAwaitTheirVerdicts` propose such verdicts.
+
+What went wrong:
+
+- **Small blocks could not catch up.** A backlog's first offers were paced by one cell's time, but are made once in a tick. With cells of 4 at 2 kHz, the hall saved about 480 trains a second. A slip then had no verdict before its front-end restarted, and the simulator found mixed triggers. The pace now allows at least a quarter of `takeover_s` at once.
+- **Shedding got dearer.** A single train was cut before it went to the anteroom. Overloaded front-ends then saved 53% of their capacity, so it goes there directly again.
+- **The half second does not hold without timestamps.** After a pause or a change of rate, such a module's trains wait to be told from held-up ones. They took up to 1.3 s, also when they travelled singly. The simulator allows them half of `buffer_s` more.
+
+18 modules of one 32 × 64 frame, with 4 builders and 4 storage nodes. The build was at -O1, the disk in memory, and the machine's load twice its cores. The first two columns are the range of three alternate runs of 5 s, and the last is one run of 4 s. No train was lost.
+
+| | Singly, 2 kHz | Blocks of 64, 2 kHz | Blocks of 256, 10 kHz |
+|---|---|---|---|
+| A front-end's CPU for a train, without its source | 65 to 71 µs | 31 to 33 µs | 19 µs |
+| Of that, its loop | 50 to 55 µs | 20 µs | 12 µs |
+| The whole hall, in CPU-s per GB | 45 to 50 | 15 | 8 |
+| p99 to saved | 0.31 to 0.56 s | 0.11 to 0.16 s | 0.46 s |
+
+About a quarter of the loop was the allocator. Now the raw frames of a readout group share one buffer, the encoding queue makes two allocations fewer, and look-ups of new trains stop early. Together, at 10 kHz with three modules, these took a front-end from 25 to 27 µs a train down to 21. I did not time them apart. A larger thread cache in glibc, with no fast bins, gained nothing in one try.
+
 ## Not settled
 
-- With single triggers in a hall for 40 kHz, a range of 256 cells can have 262,144 verdicts, which stay in the catalog until it is sealed. Ranges must also end by time, or by their number of verdicts.
-- A front-end counts its buffer and its claims by fragment. With two overlapping claims, a train belongs to both, and is free only when its own ID is decided.
-- A source's program is its own front-end and builder, so its cuts have no rival. It is the cheapest first user of blocks, and would try the catalog, storage and the readers before any front-end changes.
-
-## Order of work
-
-1. Rows for all readers, with blocks of one train.
-2. Stretches, gaps and trimming in the catalog, storage and adoption. The simulator checks every ID's row and pixels.
-3. Sources' trains in blocks.
-4. Front-ends and builders, with N from 1 to 8 in the simulator, slow triggers, and four planted bugs: a dropped gap, a slip inside a block, an adoption without gaps, and a verdict that is not trimmed.
+- 40 kHz on 12 cores leaves 17 µs for a module's train in the whole hall, and a front-end alone takes 19. Its loop has no single hot spot. The largest parts are handing on encoded trains, collecting read ones, and applying verdicts that have a result for each train. These would have to work by the group or the block.
+- With single triggers in a hall for 40 kHz, a range of 64 cells can have 65,536 verdicts, which stay in the catalog until it is sealed. Ranges must also end by time, or by their number of verdicts.
+- Sources' trains travel singly. A source's program is its own front-end and builder, so its cuts would have no rival.
+- Bunches and the anteroom remain for single trains. A hall with blocks has neither, also in its dark runs.
+- Five of about 4,000 seeds of `--blocks --triggers` fail, all with counters and no timestamps. Three are like known issues 2.111 and 3.69. In two, evenly triggered frames come singly, which loses a train or delays one by 1.6 s.
