@@ -31,7 +31,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Copies are paid from the bandwidth that is left](paying-for-copies.md) | Standing |
 | [Frames between nodes of one machine](shared-memory.md) | Standing |
 | [Keeping where the time goes, and naming what holds trains up](phases-and-delays.md) | Standing |
-| [Blocks of trains](blocks.md) | A design |
+| [Blocks of trains](blocks.md) | Built, and off by default |
 
 ## Detectors, train IDs and time
 
@@ -50,6 +50,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Train IDs that nothing confirms](unconfirmed-ids.md) | Standing |
 | [An intake that keeps up at kilohertz](socket-buffer.md) | Standing |
 | [Trains that no header ties to a trigger](unverified-trains.md) | Standing |
+| [Armed runs, and frames that take no constants](armed-runs.md) | Standing |
 
 ## The catalog
 
@@ -65,6 +66,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Adding a field without a new format](fields.md) | Standing |
 | [One history, in epochs](one-history.md) | Standing |
 | [The roster is in the catalog](roster-in-the-catalog.md) | Standing |
+| [Scans with no dead time](scans.md) | Standing |
 
 ## Storage
 
@@ -116,6 +118,9 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Correcting several frames together](frames-together.md) | Standing |
 | [A method and a code for each segment of a frame](codes-by-segment.md) | Standing |
 | [A cheap pass that clears most of a frame](spot-screen.md) | Standing |
+| [Constants only where they are used](constants-where-they-are-used.md) | Standing |
+| [Ice rings, and other parts that the search leaves out](ice-rings.md) | Standing |
+| [I(q) from running sums down the columns](radial-sums.md) | A kernel, not yet in use |
 
 ## Clients
 
@@ -131,6 +136,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Finding a node's process](finding-nodes.md) | Standing |
 | [What streams and master files cannot promise](limits-of-readers.md) | Standing |
 | [Files that suit their readers' habits](what-readers-expect.md) | Standing |
+| [Reading blocks, and long runs](reading-blocks.md) | Standing |
 
 ## Devices
 
@@ -167,6 +173,8 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Where the main job's time goes](where-the-time-goes.md) | A record |
 | [The main job at full size: release 0.6.0](full-size-0.6.0.md) | A record |
 | [Where the time goes after encoding once](after-encoding-once.md) | A record |
+| [The CPU of a train, after encoding once](cpu-of-a-train.md) | A record |
+| [The main job at full size, after encoding once](full-size-after-encoding-once.md) | A record |
 
 ## Checks and the build
 
