@@ -135,8 +135,7 @@ struct Job : std::enable_shared_from_this<Job> {
   void open_next_range(const Run& run) {
     const RangeKey range{dark_run, next_range++};
     reader.ledger(
-        run, range.index,
-        [self = shared_from_this(), range](const std::optional<LedgerBlock>& ledger) {
+        run, range.index, [self = shared_from_this()](const std::optional<LedgerBlock>& ledger) {
           if (!ledger) return self->done(std::nullopt);
           std::ranges::copy_if(*ledger, std::back_inserter(self->due), [&](const Verdict& it) {
             return it.good().contains(self->module) && (self->reads_all || self->is_next_due());
