@@ -66,7 +66,7 @@ That leaves out the 60 bytes that each verdict's command gains in etcd and on th
 
 Those are from one run of `test_delays.py`. At first the console took the finding from the coordinator's status, and needed 2.0 to 5.5 s: it waits a second for the slow nodes' statuses. It now takes it from the catalog.
 
-A shortage of CPU then took 3.4 to 5.0 s in twelve runs, and 5.5 s in CI, since its backlog had first to make trains late. But like a pause it has a sign of its own. A node whose thread waits for a core for three quarters of the time is now named at once, and twelve runs took 1.7 to 1.9 s.
+A shortage of CPU then took 3.4 to 5.0 s in twelve runs, and 5.5 s in CI, since its backlog had first to make trains late. But like a pause it has a sign of its own. A node whose thread waits for a core for three quarters of the time is now named for that alone, and twelve runs took 1.7 to 1.9 s. A second reader saw that one busy second then gave a warning, so it must last for two readings, which takes a second longer.
 
 A node that gets no CPU cannot say so. At 0.2% of a core, builders ran once in about 7 s: they were named as silent after 3.0 s, and as short of CPU after 8.0.
 The test gives each node 0.7%.

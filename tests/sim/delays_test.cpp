@@ -249,6 +249,17 @@ TEST_P(Delays, AShortCpuIsNamedBeforeTrainsAreLate) {
   EXPECT_FALSE(delays[0].is_late);
 }
 
+TEST_P(Delays, OneStarvedSecondIsNoDelay) {
+  open_hall();
+  const auto& run = start(kTrains);
+  until_trigger(run.first + 15 + 2 * GetParam());
+  hall->machine(frontend_node(1)).compute_delay = 95ms;
+  hall->wait(1s);
+  hall->machine(frontend_node(1)).compute_delay = {};
+  rest();
+  for (const Delay& delay : run.phases.delays) ADD_FAILURE() << present_text(delay);
+}
+
 TEST_P(Delays, OverloadedDisksWasteLittle) {
   open_hall();
   std::vector<Fault> faults;
@@ -257,6 +268,8 @@ TEST_P(Delays, OverloadedDisksWasteLittle) {
   }
   const auto& run = start(kTrains);
   const Duration began = world.now();
+  hall->wait(10s);
+  EXPECT_GT(hall->status(storage_node(1))["write_backlog_s"], 2);
   until([&] { return run.all_decided(); });
   const Duration took = world.now() - began;
   for (const Fault& fault : faults) fault.heal();

@@ -21,6 +21,7 @@ void PieceStore::store(Piece piece, Done done, Duration linger) {
   File& file = busy_[key];
   file.waiting.pieces.push_back(std::move(piece));
   file.waiting.done.push_back(std::move(done));
+  file.waiting.since.push_back(host_.now());
   if (linger == 0ns) {
     file.due = true;
     write_next(key);
@@ -33,13 +34,14 @@ void PieceStore::store(Piece piece, Done done, Duration linger) {
 void PieceStore::withdraw(const PieceKey& key) {
   const auto file = busy_.find(file_of(key));
   if (file == busy_.end()) return;
-  auto& [pieces, dones] = file->second.waiting;
+  auto& [pieces, dones, since] = file->second.waiting;
   const auto piece = std::ranges::find(pieces, key, [](const Piece& it) { return it.info.key; });
   if (piece == pieces.end()) return;
   const auto waiter = dones.begin() + (piece - pieces.begin());
   const Done done = std::move(*waiter);
   unwritten_bytes_ -= piece->info.digest.size;
   dones.erase(waiter);
+  since.erase(since.begin() + (piece - pieces.begin()));
   pieces.erase(piece);
   if (pieces.empty()) write_next(file->first);
   done(false);
@@ -91,7 +93,9 @@ bool PieceStore::is_writing(RangeKey range) const {
 Duration PieceStore::backlog() const {
   const Instant now = host_.now();
   Instant oldest = now;
-  for (const auto& [key, file] : busy_) oldest = std::min(oldest, file.writing_since.value_or(now));
+  for (const auto& [key, file] : busy_) {
+    if (file.writing_since) oldest = std::min(oldest, file.oldest);
+  }
   return now - oldest;
 }
 
@@ -113,7 +117,7 @@ Duration PieceStore::end_write(File& file) {
 }
 
 PieceStore::Batch PieceStore::take_batch(File& file) {
-  auto& [pieces, dones] = file.waiting;
+  auto& [pieces, dones, since] = file.waiting;
   std::ptrdiff_t count = 0;
   std::size_t bytes = 0;
   for (const Piece& piece : pieces) {
@@ -126,7 +130,7 @@ PieceStore::Batch PieceStore::take_batch(File& file) {
     all.erase(all.begin(), all.begin() + count);
     return taken;
   };
-  return {take(pieces), take(dones)};
+  return {take(pieces), take(dones), take(since)};
 }
 
 void PieceStore::write_next(FileKey key) {
@@ -139,6 +143,7 @@ void PieceStore::write_next(FileKey key) {
   if (!file.due) return;
   file.writing_since = file.turn_since = host_.now();
   const auto batch = std::make_shared<Batch>(take_batch(file));
+  file.oldest = batch->since.front();
   file.due = !file.waiting.pieces.empty();
   host_.offload(
       Host::Pool::write, [batch, shelf = &shelf_] { shelf->store(batch->pieces); },

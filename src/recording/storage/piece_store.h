@@ -38,9 +38,10 @@ class PieceStore {
   void note_failure(const std::exception_ptr& error, bool of_new_trains = false);
 
   [[nodiscard]] bool is_writing(RangeKey range) const;
-  // How long the oldest unfinished write has taken.
+  // How long the oldest piece has waited for the disk, or been written.
   [[nodiscard]] Duration backlog() const;
-  // The same, without its wait for earlier writes. A disk that finishes those does not hang.
+  // How long the oldest write has taken, without its wait for earlier ones. A disk that finishes
+  // those does not hang.
   [[nodiscard]] Duration standstill() const;
   [[nodiscard]] Duration since_failure() const { return host_.now() - failed_at_; }
   [[nodiscard]] bool has_written_since_failure() const { return written_at_ > failed_at_; }
@@ -52,9 +53,11 @@ class PieceStore {
   struct Batch {
     std::vector<Piece> pieces;
     std::vector<Done> done;
+    std::vector<Instant> since;
   };
   struct File {
     std::optional<Instant> writing_since;
+    Instant oldest{};      // When the first piece of that write came.
     Instant turn_since{};  // When that write began, or an earlier one last ended.
     bool due = false;      // What waits is written as soon as the file is free.
     Batch waiting;

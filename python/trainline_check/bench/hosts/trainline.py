@@ -1,6 +1,7 @@
 """Starts a hall on the hosts, records one run, and checks it where it is stored."""
 
 import json
+import math
 import shutil
 import signal
 import sys
@@ -78,7 +79,7 @@ class _Operator:
         self._step, self._hall = step, hall
         self._began = time.time()
         self._ready_s = 0.0
-        self._dark_usable_s: float | None = None
+        self._dark_usable_s = math.nan
         self._run: Recording | None = None
         self._before: dict[str, Json] = {}
         self._share_bytes_per_s = 0.0
@@ -92,7 +93,7 @@ class _Operator:
         hall.await_up()
         dark = hall.record_when_ready("--dark", "--trains", self._step.options.dark_trains)
         dark.wait()
-        self._dark_usable_s = dark.finished_after_s
+        self._dark_usable_s = dark.finished_after_s or math.nan
         sample = self._hall.record_when_ready("--processing", "offset", "--trains", 1)
         sample.wait()
         self._share_bytes_per_s = share_bytes_per_s(hall.spec, sample)

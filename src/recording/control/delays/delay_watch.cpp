@@ -110,6 +110,7 @@ void DelayWatch::on_tick(bool coordinates) {
   if (keeper_.catalog().open_runs().empty()) {
     steps_.assign(1, {});
     longest_.clear();
+    starved_since_.clear();
     suspected_.clear();
     delays_.clear();
     last_late_.reset();
@@ -149,7 +150,7 @@ void DelayWatch::review() {
 
 std::vector<Delay> DelayWatch::diagnose(const Observations& seen) {
   const std::vector<NodeId> nodes = pausing(seen);
-  const std::vector<NodeId> starved = starved_nodes(view_);
+  const std::vector<NodeId> starved = starving();
   std::vector<Delay> found;
   for (const Role role : {Role::frontend, Role::builder, Role::storage, Role::control}) {
     const auto first = std::ranges::find(nodes, role, &NodeId::role);
@@ -204,11 +205,22 @@ Delay DelayWatch::delay_by(std::span<const NodeId> pausing) const {
   return delay;
 }
 
+// Those that have been starved for longer than one reading of their vitals lasts, the worst first.
+std::vector<NodeId> DelayWatch::starving() {
+  std::vector<NodeId> nodes = starved_nodes(view_);
+  std::erase_if(starved_since_,
+                [&](const auto& it) { return std::ranges::count(nodes, it.first) == 0; });
+  std::erase_if(nodes, [this, now = host_.now()](NodeId node) {
+    return now - starved_since_.try_emplace(node, now).first->second < kVitalsCover;
+  });
+  return nodes;
+}
+
 // For the first of the nodes. Its backlog may need seconds to make trains late.
 Delay DelayWatch::shortage_of(std::span<const NodeId> starved, const Observations& seen) const {
   Delay delay = held_up_by(starved, DelayCause::cpu, seen.longest);
   delay.until = view_.hall_time();
-  delay.from = delay.until - view_.silence(delay.node) - kVitalsCover;
+  delay.from = delay.until - (host_.now() - starved_since_.at(delay.node)) - kVitalsCover;
   delay.longest = seen.longest[kSaved];
   return delay;
 }

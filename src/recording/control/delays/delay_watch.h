@@ -37,6 +37,7 @@ class DelayWatch {
   [[nodiscard]] std::vector<Delay> diagnose(const Observations& seen);
   [[nodiscard]] std::vector<NodeId> pausing(const Observations& seen) const;
   [[nodiscard]] Delay delay_by(std::span<const NodeId> pausing) const;
+  [[nodiscard]] std::vector<NodeId> starving();
   [[nodiscard]] Delay shortage_of(std::span<const NodeId> starved, const Observations& seen) const;
   [[nodiscard]] Observations::ByPhase longest_since(WallTime from) const;
   void follow_limps();
@@ -56,6 +57,7 @@ class DelayWatch {
   Instant step_began_ = host_.now();
   // Since when each front-end has had trains, while no builder has told of any.
   std::map<NodeId, Instant> untaken_since_;
+  std::map<NodeId, Instant> starved_since_;
   std::map<NodeId, Duration> paused_;          // As each has last reported.
   std::map<unsigned, Duration> intake_times_;  // By builder.
   std::optional<Duration> usual_intake_time_;

@@ -24,16 +24,17 @@ void Probation::add(TrainKey train, EncodingQueue::Encoded encoded, const Eviden
   held_.insert_or_assign(train, Held{std::move(encoded), evidence});
 }
 
-// The first trains after a pause can be kept apart too, so only a good one ends the wait.
+// The first trains after a pause can be kept apart too, so only a complete one ends the wait.
+// Modules that have missed the same triggers agree with each other, and may outvote the rest.
 void Probation::on_verdict(const Verdict& verdict, std::uint64_t step) {
   if (hold_ups_.empty()) return;
   for (const LedgerRow& row : rows_of(verdict, step)) {
     if (row.train > newest_) return;
-    const ModuleSet good = row.good();
+    const bool all_agree = row.outcome == Outcome::complete && row.good().size() > 1;
     for (HoldUp& it : hold_ups_) {
       if (row.train <= it.last) break;
       if (row.out_of_step.contains(module_)) it.finding = Finding::slipped;
-      if (good.contains(module_) && good.size() > 1) it.finding = Finding::paused;
+      if (all_agree) it.finding = Finding::paused;
     }
     while (!hold_ups_.empty() && hold_ups_.front().finding == Finding::paused) release_oldest();
   }
