@@ -112,7 +112,7 @@ At 5 kHz, with blocks of 128 and the same build, the builders spent 5.3 µs on e
 What went wrong:
 
 - **Small blocks could not catch up.** A backlog's first offers were paced by one cell's time, but are made once in a tick. With cells of 4 at 2 kHz, the hall saved about 480 trains a second. A slip then had no verdict before its front-end restarted, and the simulator found mixed triggers. The pace now allows at least a quarter of `takeover_s` at once.
-- **Shedding got dearer.** A single train was cut before it went to the anteroom. Overloaded front-ends then saved 53% of their capacity, so it goes there directly again.
+- **Shedding got dearer.** A single train was cut before it went to the anteroom. Overloaded front-ends then saved 53% of their capacity. Sent there directly, they saved 30% to 39%, with 4,000 partial trains. The chooser then outran another front-end by a second, and builders left that module out as if its link were slow. Cheaper look-ups did not help, nor did more patience in the builders. Now a front-end that is short of room and has had a slow round keeps only one bunch under way. That gives 71%, with 28 partial trains. Half a bunch and one and a half gave 73% and 72%, but with half the hall was slower to recover.
 - **The half second does not hold without timestamps.** After a pause or a change of rate, such a module's trains wait to be told from held-up ones. They took up to 1.3 s, also when they travelled singly. The simulator allows them half of `buffer_s` more.
 
 18 modules of one 32 × 64 frame, with 4 builders and 4 storage nodes. The build was at -O1, the disk in memory, and the machine's load twice its cores. The first two columns are the range of three alternate runs of 5 s, and the last is one run of 4 s. No train was lost.

@@ -58,13 +58,17 @@ class Stretches {
   [[nodiscard]] const ByFirst& all() const { return all_; }
 
  private:
-  // The stretch that has the train. Most often that is the oldest.
+  // The stretch that has the train. Most often that is the oldest or the newest, or the train lies
+  // outside them all.
   static auto locate(auto& all, TrainKey train) {
     const auto has_it = [&](auto entry) {
       return entry->first.run == train.run && entry->first.train <= train.train &&
              train.train <= entry->second.last;
     };
     if (all.empty() || has_it(all.begin())) return all.begin();
+    const auto newest = std::prev(all.end());
+    if (has_it(newest)) return newest;
+    if (train < all.begin()->first || newest->first < train) return all.end();
     const auto later = all.upper_bound(train);
     return later != all.begin() && has_it(std::prev(later)) ? std::prev(later) : all.end();
   }

@@ -90,7 +90,8 @@ Dispatcher::Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer,
 void Dispatcher::on_tick(bool readouts_lag, bool catalog_works) {
   reach_.watch_links();
   if (buffer_.is_empty()) reach_.note_rest();
-  board_.note_round(host_.now() - std::exchange(ticked_, host_.now()), host_.now() - next_tick_);
+  board_.note_round(host_.now() - std::exchange(ticked_, host_.now()), host_.now() - next_tick_,
+                    pressed_ || overflows());
   if (!catalog_works) catalog_failed_at_ = host_.now();
   pace_.set_period(buffer_.period());
   quickest_ = board_.quickest().value_or(0ns);

@@ -201,7 +201,7 @@ void FragmentBuffer::forget(TrainKey train) {
     vacate(train, *fragment);
     index_.remove(train, *fragment);
     fragments_.erase(train);
-    blocks_.erase(train);
+    if (train.count != 0) blocks_.erase(train);
   } else if (!anteroom_.take_shed(train)) {
     anteroom_.take(train);
   }

@@ -6,6 +6,7 @@ namespace trainline {
 namespace {
 
 constexpr std::uint64_t kHarmlessQueue = 64;
+constexpr int kLeasesOfCaution = 3;  // After a slow round.
 
 }  // namespace
 
@@ -110,7 +111,7 @@ std::size_t QuoteBoard::shortest_queue() const { return std::max(bunch_ / 2, kHa
 
 // If the fragments under way kept the loop busy for a takeover delay, builders would take this
 // front-end for silent.
-void QuoteBoard::note_round(Duration time, Duration late) {
+void QuoteBoard::note_round(Duration time, Duration late, bool is_short_of_room) {
   const auto under_way = static_cast<double>(fragments_.under_way());
   const auto bunch = static_cast<double>(bunch_);
   const bool is_slow = late > times_.takeover / 3;
@@ -120,6 +121,11 @@ void QuoteBoard::note_round(Duration time, Duration late) {
   } else {
     window_ = std::min(window_ * (1 + to_seconds(time) / to_seconds(times_.takeover)),
                        static_cast<double>(longest_queue() * count_));
+  }
+  // The other front-ends are then as busy, and one may be a little slower. All that is under way
+  // would queue there, and builders would take its link for a slow one and leave its module out.
+  if (is_short_of_room && host_.now() - slow_at_ < kLeasesOfCaution * times_.lease) {
+    window_ = std::min(window_, bunch);
   }
 }
 

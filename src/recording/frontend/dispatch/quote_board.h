@@ -45,7 +45,7 @@ class QuoteBoard {
   void withdraw_offer(unsigned builder);
   void note_link(unsigned builder);
   // This front-end's own loop took so long to come round, and was `late` by a part of that.
-  void note_round(Duration time, Duration late);
+  void note_round(Duration time, Duration late, bool is_short_of_room);
 
   // Small trains have lately kept the loop from coming round, so builders' words may be unread.
   [[nodiscard]] bool is_loop_slow() const { return host_.now() - slow_at_ < times_.lease; }

@@ -18,14 +18,24 @@ namespace trainline {
 // of a full buffer stay in the processor's cache. Blocks are few, and several can begin with one
 // ID.
 class TrainSet {
+  // Most trains join at one end and leave at the other.
+  template <class Map>
+  static auto word_in(Map& words, TrainKey train) {
+    const TrainKey start = start_of(train);
+    if (words.empty() || words.begin()->first == start) return words.begin();
+    const auto last = std::prev(words.end());
+    if (last->first == start) return last;
+    return last->first < start ? words.end() : words.find(start);
+  }
+
  public:
   void insert(TrainKey train) {
     if (train.count != 0) {
       blocks_.insert(train);
       return;
     }
-    auto entry = word_of(train);
-    if (entry == words_.end()) entry = words_.emplace(start_of(train), 0).first;
+    auto entry = word_in(words_, train);
+    if (entry == words_.end()) entry = words_.emplace_hint(entry, start_of(train), 0);
     std::uint64_t& word = entry->second;
     if ((word & bit_of(train)) == 0) ++size_;
     word |= bit_of(train);
@@ -35,7 +45,7 @@ class TrainSet {
       blocks_.erase(train);
       return;
     }
-    const auto word = word_of(train);
+    const auto word = word_in(words_, train);
     if (word == words_.end() || (word->second & bit_of(train)) == 0) return;
     --size_;
     word->second &= ~bit_of(train);
@@ -44,7 +54,11 @@ class TrainSet {
 
   [[nodiscard]] std::size_t size() const { return size_ + blocks_.size(); }
   [[nodiscard]] bool empty() const { return size() == 0; }
-  [[nodiscard]] bool contains(TrainKey train) const { return from(train) == train; }
+  [[nodiscard]] bool contains(TrainKey train) const {
+    if (train.count != 0) return blocks_.contains(train);
+    const auto word = word_in(words_, train);
+    return word != words_.end() && (word->second & bit_of(train)) != 0;
+  }
   [[nodiscard]] std::optional<TrainKey> first() const { return from({}); }
   [[nodiscard]] std::optional<TrainKey> after(TrainKey train) const {
     return from({train.run, train.train, train.count + 1});
@@ -52,6 +66,7 @@ class TrainSet {
   // This one, or else the next.
   [[nodiscard]] std::optional<TrainKey> from(TrainKey train) const {
     const auto single = single_from({train.run, train.train + (train.count == 0 ? 0 : 1)});
+    if (blocks_.empty()) return single;
     const auto block = blocks_.lower_bound(train);
     return block == blocks_.end() || (single && *single < *block) ? single : *block;
   }
@@ -76,20 +91,15 @@ class TrainSet {
   static std::uint64_t bit_of(TrainKey key) { return std::uint64_t{1} << raw(key.train) % kBits; }
 
   [[nodiscard]] std::optional<TrainKey> single_from(TrainKey train) const {
-    for (auto word = words_.lower_bound(start_of(train)); word != words_.end(); ++word) {
+    if (words_.empty()) return std::nullopt;
+    const bool is_early = !(words_.begin()->first < start_of(train));
+    for (auto word = is_early ? words_.begin() : words_.lower_bound(start_of(train));
+         word != words_.end(); ++word) {
       const auto& [start, all] = *word;
       const std::uint64_t bits = start == start_of(train) ? all & ~(bit_of(train) - 1) : all;
       if (bits != 0) return TrainKey{start.run, start.train + std::countr_zero(bits)};
     }
     return std::nullopt;
-  }
-
-  // Most trains join at one end and leave at the other.
-  Words::iterator word_of(TrainKey train) {
-    const TrainKey start = start_of(train);
-    if (words_.empty() || words_.begin()->first == start) return words_.begin();
-    const auto last = std::prev(words_.end());
-    return last->first == start ? last : words_.find(start);
   }
 
   Words words_;           // None is 0.
