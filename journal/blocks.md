@@ -126,8 +126,24 @@ What went wrong:
 
 About a quarter of the loop was the allocator. Now the raw frames of a readout group share one buffer, the encoding queue makes two allocations fewer, and look-ups of new trains stop early. Together, at 10 kHz with three modules, these took a front-end from 25 to 27 µs a train down to 21. I did not time them apart. A larger thread cache in glibc, with no fast bins, gained nothing in one try.
 
+## An attempt to break it
+
+A model that had not written the code ran blocks of 8 to 4,096 on real processes, on a machine with a load of 100 to 200. It killed and paused every role and the whole hall, cut links, lost packets, missed triggers, stopped and retuned within blocks, and read the runs back in every way. It saw no wrong pixel or ID. It did not try power cuts, full disks, large frames or stages.
+
+**Slow links cost twice as much as with single trains.** Three modules sent 4 kB of noise at 1 kHz for 10 s, with `buffer_s = 2`, and the rig capped links at 2.7 MB/s. The share of complete trains was:
+
+| Capped | Singly | Blocks of 8 | Of 32 | Of 64 | Single trains of 32 frames, at 31.25 Hz |
+|---|---|---|---|---|---|
+| One front-end | 81%, three times | 25% | 36%, 37% | 33%, 33% | 83% |
+| All three builders | 68%, 61% | | 37%, 41% | | 80% |
+
+The link was busy, but the front-end sent 35 MB for 14 MB of complete trains. The cause was not found. The guess is that `choose_victim` sheds blocks whose bytes are on their way. Blocks also switch `newest_go_first` off.
+
+Its other two finds are known issues 2.141 and 3.102. Of about 25 older tests that it ran with `--profile blocks`, five assume 10 Hz or single trains.
+
 ## Not settled
 
+- The slow links above, which must be mended before blocks become the default.
 - 40 kHz on 12 cores leaves 17 µs for a module's train in the whole hall, and a front-end alone takes 19. Its loop has no single hot spot. The largest parts are handing on encoded trains, collecting read ones, and applying verdicts that have a result for each train. These would have to work by the group or the block.
 - With single triggers in a hall for 40 kHz, a range of 64 cells can have 65,536 verdicts, which stay in the catalog until it is sealed. Ranges must also end by time, or by their number of verdicts.
 - Sources' trains travel singly. A source's program is its own front-end and builder, so its cuts would have no rival.
