@@ -98,7 +98,7 @@ void encode(benchmark::State& state, Processing form, bool judges) {
         const ReadFrames job{{}, first, frames};
         parts.push_back(std::move(encoder.encode({&job, 1}).front()));
       }
-      encoded += encoder.join({}, parts).size();
+      encoded += encoder.gather({}, parts).size();
     }
   });
   state.counters["ratio"] =
