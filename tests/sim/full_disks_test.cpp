@@ -80,6 +80,19 @@ TEST_P(FullDisks, NodesThatWereJustFullTakeTheirShareOfTheNextRun) {
   }
 }
 
+TEST_P(FullDisks, SealingThatHasFallenBehindIsLeftItsRoom) {
+  Plan plan = small_hall();
+  plan.config.detector.shape.modules = 1;
+  plan.config.detector.beat.period = 20ms;
+  plan.config.hall.storage = 5;
+  plan.config.hall.trains_per_file = 1;
+  plan.job_time = 40ms;
+  Hall& hall = open(plan);
+  shrink_disks(hall);
+  expect_sealed_without_loss(hall, start(StartRequest{}));
+  EXPECT_FALSE(std::ranges::any_of(hall.disks, &Disk::ran_out));
+}
+
 using MovingModules = FullDisks;
 
 TEST_P(MovingModules, AreSealedOnFullDisksAtAnyRate) {

@@ -115,6 +115,23 @@ TEST_P(SpareConstants, ThatFallBelowTheFloorAreCopiedAtOnceAndCostNoTrain) {
   EXPECT_LT(longest_wait(run), 5s);
 }
 
+// Their last reports arrive as the cut heals. The judge finds any train that is saved on those.
+TEST_P(SpareConstants, OnNodesThatDiedBehindACutDoNotCount) {
+  Hall& hall = open_with_constants(7);
+  const trainline::Run& run = start(60);
+  hall.wait(1s);
+  std::vector<Fault> cuts;
+  for (const NodeId node : all(Role::storage)) {
+    cuts.push_back(cut(hall, node, all(Role::control), Way::both));
+  }
+  hall.wait(400ms);
+  strike_holders(hall, power_off, 1);
+  hall.wait(1700ms);
+  for (const Fault& fault : cuts) fault.heal();
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, 60U);
+}
+
 TEST_P(SpareConstants, ThatStayAwayKeepTrainsWaitingUntilThoseAreGivenUp) {
   Hall& hall = open_with_constants(7);
   hall.checker.expects_losses = true;

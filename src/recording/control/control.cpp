@@ -69,7 +69,10 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& paylo
   if (const auto* report = std::get_if<Report>(&message)) {
     view_.note(from, *report);
     delays_.on_report(from, *report);
-    if (from.role == Role::storage) copies_.on_report(from.index, report->storage);
+    if (from.role == Role::storage) {
+      copies_.on_report(from.index, report->storage);
+      sweeper_.on_storage_report(from.index, *report);
+    }
     if (from.role == Role::client) sweeper_.on_client_report(from, *report);
     if (from.role == Role::builder && !report->builder.storage_waits.empty()) {
       health_.note(from.index, report->builder.storage_waits);

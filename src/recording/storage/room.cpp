@@ -6,6 +6,7 @@
 #include "catalog/layout.h"
 #include "catalog/places.h"
 #include "catalog/range_size.h"
+#include "catalog/tracks.h"
 #include "catalog/trigger_time.h"
 #include "config/addresses.h"
 #include "processing/piece.h"
@@ -22,6 +23,8 @@ constexpr std::uint64_t kBytesPerTrain = 512;       // The file's own index, or 
 constexpr std::uint64_t kResultBytesPerFrame = 16;  // In the ledger, with two regions.
 // The range that a run ends in, and the one before it.
 constexpr std::uint64_t kRangesToSeal = 2;
+// Over many files, the bound would end a run with most of the room unused.
+constexpr std::uint64_t kUsualBytesPerFile = 16 << 10;
 // So that a node does not change its mind with each piece.
 constexpr std::uint64_t kPiecesToReopen = 4;
 // A run with no end, or one for which the archive makes room, would otherwise stop repair for good.
@@ -33,7 +36,7 @@ std::uint64_t less(std::uint64_t bytes, std::uint64_t taken) {
   return bytes - std::min(bytes, taken);
 }
 
-std::uint64_t bytes_for_indexes(const Config& config) {
+std::uint64_t bytes_to_seal_a_range(const Config& config, std::uint64_t per_file) {
   const std::uint64_t files = most_modules_on_a_node(config) + 2;  // With parity and the ledger.
   const std::uint64_t trains = config.hall.trains_per_file;
   const std::uint64_t frames = config.detector.shape.frames;
@@ -44,8 +47,41 @@ std::uint64_t bytes_for_indexes(const Config& config) {
           1);
   const std::uint64_t per_frame =
       most_modules_on_a_node(config) * kBytesPerFrame + kResultBytesPerFrame;
-  return kRangesToSeal *
-         (files * (kBytesPerFile + trains * kBytesPerTrain) + whole_trains * frames * per_frame);
+  return files * (per_file + trains * kBytesPerTrain) + whole_trains * frames * per_frame;
+}
+
+RunId oldest_open(const Catalog& catalog) {
+  return catalog.open_runs().empty() ? catalog.next_run() : *catalog.open_runs().begin();
+}
+
+// A range keeps its verdicts in the catalog until it is sealed.
+std::uint64_t ranges_to_seal(const Run& run, unsigned node) {
+  std::uint64_t count = 0;
+  for (auto it = run.verdicts.begin(); it != run.verdicts.end();) {
+    const std::uint32_t range = run.range_of(it->first).index;
+    const Placement* placement = run.placement(range);
+    if (!run.is_placed(range) || (!placement->sealed && placement->nodes.contains(node) &&
+                                  !placement->holding.contains(node))) {
+      ++count;
+    }
+    it = run.verdicts.lower_bound(run.range_first(range + 1));
+  }
+  return count;
+}
+
+// Sealing falls behind if files are short, or if it has to wait for a node.
+std::uint64_t ranges_behind(const Catalog& catalog, unsigned node) {
+  std::uint64_t count = 0;
+  for (auto id = raw(catalog.next_run()) - 1; id > 0; --id) {
+    const Run* run = catalog.find(RunId{id});
+    if (RunId{id} < oldest_open(catalog) && (run == nullptr || run->verdicts.empty())) break;
+    if (run == nullptr || run->deleted) continue;
+    count += ranges_to_seal(*run, node);
+    for (const RunId track : track_ids(*run)) {
+      count += less(ranges_to_seal(*catalog.find(track), node), kRangesToSeal);
+    }
+  }
+  return less(count, kRangesToSeal);
 }
 
 }  // namespace
@@ -95,13 +131,13 @@ Forecast forecast_of(const Config& config, const Catalog& catalog, unsigned node
 Dues dues_of(const Config& config, const Catalog& catalog, unsigned node, StorageSet nodes,
              WallTime now) {
   nodes.insert(node);
-  Dues dues{.constants = bytes_for_pending_constants(config, catalog, nodes, node)};
-  const RunId oldest_open =
-      catalog.open_runs().empty() ? catalog.next_run() : *catalog.open_runs().begin();
+  Dues dues{
+      .constants = bytes_for_pending_constants(config, catalog, nodes, node),
+      .indexes = ranges_behind(catalog, node) * bytes_to_seal_a_range(config, kUsualBytesPerFile)};
   for (auto id = raw(catalog.next_run()) - 1; id > 0; --id) {
     const Run* run = catalog.find(RunId{id});
     if (run == nullptr || run->readings.empty()) {
-      if (RunId{id} < oldest_open) break;
+      if (RunId{id} < oldest_open(catalog)) break;
       continue;
     }
     for (const auto& [first, readings] : run->readings) {
@@ -121,7 +157,7 @@ Dues dues_of(const Config& config, const Catalog& catalog, unsigned node, Storag
 
 Room::Room(const Config& config, NodeId self)
     : for_others_(config.hall.keep_free_bytes.value_or(0)),
-      for_indexes_(bytes_for_indexes(config)),
+      for_indexes_(kRangesToSeal * bytes_to_seal_a_range(config, kBytesPerFile)),
       only_for_closing_(bytes_kept_for_closing(config)),
       largest_piece_(max_piece_bytes(config.detector.shape) * config.hall.block_trains) {
   for (unsigned index = 0; index < config.hall.storage; ++index) {
@@ -180,7 +216,7 @@ void Room::spend(std::uint64_t bytes) {
   judge();
 }
 
-std::uint64_t Room::for_trains() const { return less(for_closing(), kept(only_for_closing_)); }
+std::uint64_t Room::for_trains() const { return less(for_closing(), kept_from_trains()); }
 
 // Files can be sealed later, but a train that is lost stays so.
 std::uint64_t Room::for_recording() const {
@@ -196,8 +232,13 @@ std::uint64_t Room::kept(std::uint64_t at_least) const {
          std::max(at_least, for_all(less(dues_.constants, spent_on_constants_)));
 }
 
+std::uint64_t Room::kept_from_trains() const {
+  return kept(only_for_closing_) +
+         static_cast<std::uint64_t>(likely_writers() * static_cast<double>(dues_.indexes));
+}
+
 std::uint64_t Room::likely_for_trains() const {
-  return less(for_pieces(likely_writers()), kept(only_for_closing_));
+  return less(for_pieces(likely_writers()), kept_from_trains());
 }
 
 std::uint64_t Room::for_closing() const { return for_pieces(writers_); }

@@ -34,6 +34,7 @@ Forecast forecast_of(const Config& config, const Catalog& catalog, unsigned node
 struct Dues {
   std::uint64_t values = 0;  // Of devices. They come with the ledgers.
   std::uint64_t constants = 0;
+  std::uint64_t indexes = 0;     // Of ranges that wait to be sealed, beyond the usual ones.
   bool are_last_trains = false;  // Some are on their way, and no more will be triggered.
 };
 Dues dues_of(const Config& config, const Catalog& catalog, unsigned node, StorageSet nodes,
@@ -83,6 +84,7 @@ class Room {
   void judge();
   [[nodiscard]] std::uint64_t for_recording() const;
   [[nodiscard]] std::uint64_t kept(std::uint64_t at_least) const;  // For closing.
+  [[nodiscard]] std::uint64_t kept_from_trains() const;
   [[nodiscard]] double likely_writers() const { return writers_are_known_ ? writers_ : 1; }
   [[nodiscard]] std::uint64_t left_for(RoomUse use, const Forecast& to_come) const;
   [[nodiscard]] std::uint64_t for_anything(double writers) const;

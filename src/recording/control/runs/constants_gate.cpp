@@ -10,6 +10,9 @@
 namespace trainline {
 namespace {
 
+// As long as a silent node counts as up, and some time for the way.
+constexpr Duration kOldestSignOfLife = 1200ms;
+
 // Its pieces stay on storage.
 Verdict given_up(const Verdict& saved, RunId dark) {
   return {
@@ -44,9 +47,18 @@ void ConstantsGate::screen(std::vector<Command>& commands) {
   commands = std::move(passed);
 }
 
+std::optional<ConstantsReach::Shortfall> ConstantsGate::shortfall_of(const Run& run) {
+  const Instant now = host_.now();
+  StorageSet outdated;
+  for (const auto& [node, age] : ages_) {
+    if (age.at(now) > kOldestSignOfLife) outdated.insert(node);
+  }
+  return reach_.shortfall(run, outdated);
+}
+
 // Constants that can still be read get the patience to be copied, whatever has been given up.
 ConstantsGate::Passage ConstantsGate::passage_of(const Run& run) {
-  const auto shortfall = run.all_decided() ? std::nullopt : reach_.shortfall(run);
+  const auto shortfall = run.all_decided() ? std::nullopt : shortfall_of(run);
   if (!shortfall) {
     barred_since_.erase(run.id);
     return Passage::free;
@@ -66,8 +78,7 @@ std::optional<std::string> ConstantsGate::wait_of(const Run& run) {
   const Duration waited = host_.now() - barred_since_.at(run.id);
   if (waited < kTellOfWaitAfter) return std::nullopt;
   return fmt::format("{}, because too few copies of dark run {}'s constants are in reach{}",
-                     list_storage(reach_.shortfall(run).value().awaited),
-                     raw(run.settings.dark_run),
+                     list_storage(shortfall_of(run).value().awaited), raw(run.settings.dark_run),
                      waited > config_.recovery.patience ? kAdviceToGiveUp : "");
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "control/runs/constants_reach.h"
+#include "control/runs/report_age.h"
 
 namespace trainline {
 
@@ -20,6 +21,9 @@ class ConstantsGate {
   ConstantsGate(Host& host, const Config& config, const Catalog& catalog, const HallView& view)
       : host_(host), config_(config), catalog_(catalog), reach_(catalog, view) {}
 
+  void on_report(unsigned node, const Report& report) {
+    ages_[node].note(host_.now(), report.uptime);
+  }
   // Takes out the verdicts that must wait. Those that an operator has given up are made losses.
   void screen(std::vector<Command>& commands);
   // What the run's trains have been held up for, if that has lasted.
@@ -29,11 +33,13 @@ class ConstantsGate {
   enum class Passage : std::uint8_t { free, barred, hopeless };
 
   Passage passage_of(const Run& run);
+  std::optional<ConstantsReach::Shortfall> shortfall_of(const Run& run);
 
   Host& host_;
   const Config& config_;
   const Catalog& catalog_;
   ConstantsReach reach_;
+  std::map<unsigned, ReportAge> ages_;  // By storage node.
   std::map<RunId, Instant> barred_since_;
 };
 

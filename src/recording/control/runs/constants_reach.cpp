@@ -39,7 +39,8 @@ struct Reports {
 
 }  // namespace
 
-std::optional<ConstantsReach::Shortfall> ConstantsReach::shortfall(const Run& run) {
+std::optional<ConstantsReach::Shortfall> ConstantsReach::shortfall(const Run& run,
+                                                                   StorageSet outdated) {
   const Run* dark = catalog_.find(run.settings.dark_run);
   if (run.settings.processing == Processing::raw || dark == nullptr || !dark->has_constants()) {
     return std::nullopt;
@@ -58,7 +59,7 @@ std::optional<ConstantsReach::Shortfall> ConstantsReach::shortfall(const Run& ru
     const StorageSet former = placement.settled() ? StorageSet{} : holders.former[module];
     StorageSet copies =
         (holders.present[module] & placement.holding) | (former - reports.newcomers);
-    copies = (copies & reports.in_reach) - reports.lacking[module];
+    copies = (copies & reports.in_reach) - outdated - reports.lacking[module];
     if (destroyed.contains(module)) copies = {};
     if (!copies.empty() &&
         (copies == enough || protection.losses_survived(floor.of, {&copies, 1}, 1) >= floor.any)) {

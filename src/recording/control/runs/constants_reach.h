@@ -20,7 +20,8 @@ class ConstantsReach {
   ConstantsReach(const Catalog& catalog, const HallView& view) : catalog_(catalog), view_(view) {}
 
   // Nothing if those in reach meet the run's floor, or if its frames are whole without constants.
-  std::optional<Shortfall> shortfall(const Run& run);
+  // The `outdated` nodes are out of reach, though their reports may have only just arrived.
+  std::optional<Shortfall> shortfall(const Run& run, StorageSet outdated = {});
 
  private:
   // By module. They take long to work out, so they are kept for as long as the placement lasts.

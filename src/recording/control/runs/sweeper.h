@@ -34,6 +34,7 @@ class Sweeper {
   }
   void on_link(NodeId peer, bool up) { surveyor_.on_link(peer, up); }
   void on_client_report(NodeId from, const Report& report) { suppliers_.note(from, report); }
+  void on_storage_report(unsigned node, const Report& report) { gate_.on_report(node, report); }
   void on_tick(bool is_coordinator);
   // Every verdict passes this on its way to the log.
   void screen(std::vector<Command>& commands) { gate_.screen(commands); }
