@@ -7,7 +7,8 @@ namespace trainline::fuzz {
 
 std::vector<std::string> seeds() {
   std::vector<std::string> encoded;
-  boost::mp11::mp_for_each<Message>([&](auto blank) { encoded.push_back(encode_message(blank)); });
+  boost::mp11::mp_for_each<AnyMessage>(
+      [&](auto blank) { encoded.push_back(encode_message(blank)); });
   return encoded;
 }
 
