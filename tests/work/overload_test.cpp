@@ -46,6 +46,9 @@ class SlowProcessors : public Script {
     const std::uint64_t before = run.tally.complete;
     crawl(hall, blocks, 8s);
     const double share = static_cast<double>(run.tally.complete - before) / (8 * kRate / 2.0);
+    if (role == Role::builder) {
+      EXPECT_TRUE(run.tables.back().relieved.empty()) << "storage was blamed";
+    }
     const TrainId normal = hall.config.detector.beat.train_at(world.wall() + 5s);
     until([&] { return run.all_decided(); });
 

@@ -27,6 +27,8 @@ class Admission {
 
   [[nodiscard]] Quote quote();
   [[nodiscard]] bool can_promise(const Offer& offer, const Quote& quote) const;
+  // Trains wait for its own loop, and not for storage.
+  [[nodiscard]] bool is_loop_behind() const { return brake_.is_holding(); }
   // Its own loop has been what limits the hall.
   [[nodiscard]] bool is_overworked() const { return brake_.is_in_use(); }
 

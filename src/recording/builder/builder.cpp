@@ -82,7 +82,7 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                      verdicts_.report(report.trains);
                      report.builder.constants = constants_.newest_loaded();
                      report.stalled = stalled();
-                     report.builder.storage_waits = timer_.take_waits();
+                     report.builder.storage_waits = take_storage_waits();
                      report.builder.under_way = times_under_way(attempts_);
                      if (admission_.is_draining())
                        report.duty = open_blocks() == 0 ? Duty::drained : Duty::draining;
@@ -122,6 +122,16 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                mirror_.catalog(),
                [this](TrainKey train, const auto& event) { update(train, event); }},
       verdicts_(host, mirror_, config.detector.shape.modules) {}
+
+// A storage node would else be relieved for this builder's fault, and the extra row of parity that
+// the others then need would add to the builder's work.
+WaitsByNode Builder::take_storage_waits() {
+  WaitsByNode waits = timer_.take_waits();
+  if (admission_.is_loop_behind()) {
+    for (Waits& its : waits | std::views::values) its.seconds = 0;
+  }
+  return waits;
+}
 
 template <class Event>
 void Builder::update(TrainKey train, Event&& event) {

@@ -35,6 +35,7 @@ class Builder : public Node {
   void describe(nlohmann::json& status) override;
 
  private:
+  WaitsByNode take_storage_waits();
   void from_frontend(unsigned module, const Message& message, const Bytes& payload);
   void receive(unsigned module, const Offer& offer);
   // Hands an event to the train's attempt, if it has one, and acts on what comes of it.

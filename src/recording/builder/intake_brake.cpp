@@ -47,7 +47,7 @@ double IntakeBrake::ahead(std::size_t storing) const {
 bool IntakeBrake::is_on() const { return is_saturated_ && host_.now() - stored_at_ < times_.lease; }
 
 bool IntakeBrake::is_in_use() const {
-  return host_.now() - held_at_ < times_.lease && held_at_ - held_since_ > times_.lease;
+  return is_holding() && held_at_ - held_since_ > times_.lease;
 }
 
 }  // namespace trainline

@@ -28,7 +28,9 @@ class IntakeBrake {
 
   // How many of them go before a new train.
   [[nodiscard]] double ahead(std::size_t storing) const;
-  // It has been holding trains back for a while.
+  // It has lately held trains back.
+  [[nodiscard]] bool is_holding() const { return host_.now() - held_at_ < times_.lease; }
+  // It has been doing that for a while.
   [[nodiscard]] bool is_in_use() const;
 
  private:
