@@ -82,14 +82,14 @@ No node is short of CPU or disk. Trains wait for links. How long each link was i
 
 1. **The rate holds, and the delay does not.** No train was lost in any run, and at 120% load front-ends sent 1.05 bytes for each one saved, where the aim is 1.1. But a typical train needs 1.6 to 2.3 W just to enter its builder, and p99 is 4 to 5.4 W, where the aim is 1.5 to 2. The target's 25.8 GB/s was not tried, since these links carry far less.
 2. **Bright frames are no longer shed**, but the hall fell behind at 76% load. Nine trains lacked a module because "the front-end did not answer", with no fault injected. That was not traced. Trains waited longest for frontend-12.
-3. **Four lost machines cost no train**, and the delay stayed level. The slowest train took 5.1 W, where the aim is 2.6. Sealing then took 74 s, since it rebuilt the two lost nodes' shares first.
+3. **Four lost machines cost no train**, and the delay stayed level. The slowest train took 5.1 W, where the aim is 2.6. Sealing then took 74 s, in which the two lost nodes' shares were rebuilt.
 4. **A dark run needs 5.5 to 15 W**, where the aim is 2. It took 62 s in 0.6.0. Why it varies so was not traced.
 
 ### Why the last were last
 
-- **Builders take sound storage nodes for silent.** One of A's slowest trains had its pieces parked 40 times within six seconds, on over 30 nodes, nearly always because they "were silent". Plain TCP's round trip under load was 0.2 s at the median and 0.8 s at worst, and a node has 0.3 s to answer. The likely story is that a builder's pings wait behind its own pieces, and each parking sends more of those. **E tested that: with 1.5 s, parkings fell twelvefold, sealing moved 0.8 GB in place of 28, and the hall kept up.** It was a later and shorter run, so the machines may have differed too.
+- **Builders take sound storage nodes for silent.** One of A's slowest trains had its pieces parked 40 times within six seconds, on 28 nodes, 36 times because they "were silent". Plain TCP's round trip under load was 0.2 s at the median and 0.8 s at worst, and a node has 0.3 s to answer. The likely story is that a builder's pings wait behind its own pieces, and each parking sends more of those. **E tested that: with 1.5 s, parkings fell twelvefold, sealing moved 0.8 GB in place of 28, and the hall kept up.** It was a later and shorter run, so the machines may have differed too.
 - **Sealing waits for whoever gathers.** Parked pieces and the modules of relieved nodes are moved after the run, to few nodes. It took 39 s in A, and did not end within 50 s in B.
-- **A few storage machines are slow.** Storage-3, 23, 34, 35 and 40 were named in two or more runs. Relieving them gave about six others nearly twice their share in E, because their modules still moved whole.
+- **A few storage machines are slow.** Storage-3, 23, 34, 35 and 40 were named in two or more runs. Relieving them gave about six others nearly twice their share in E, probably because their modules still moved whole.
 - **Entering a builder takes twice W even so.** The cause is not known. The builders may be slower than the one that was timed, or share their cores with the pieces that they send.
 
 ## What to do next
