@@ -98,3 +98,19 @@ That misses the benchmark's 0.01%. A node has at least two senders, and a sender
 - **J's copy to a slot**, which an encoder that reads packets would spare. It would also halve the front-end's memory, which holds `buffer_s` of raw frames beside the intake's.
 - **One module's parity is a product, not a copy.** Its factor is not 1, and stored data depends on that. A plain copy would save 200, and needs a mark in the piece.
 - The messages and verdicts of single trains, which [blocks](blocks.md) are for.
+
+## On a quiet machine
+
+Commit acdeb83a and release 0.6.0 ran three times in turn, at -O3, on a 32-core AMD EPYC with AVX2, to memory. Every train was complete. The figures are CPU-s/GB, in the order of the runs.
+
+| Case | Version | All | Front-ends | Builders | Storage | Control |
+|---|---|---|---|---|---|---|
+| The whole hall, 4 s at 10 Hz | 0.6.0 | 2.66, 1.81, 1.84 | 0.34 to 0.40 | 0.88 to 1.18 | 0.53 to 1.02 | 0.06 to 0.07 |
+| | Now | 1.97, 1.99, 2.00 | 0.87 to 0.88 | 0.44 to 0.45 | 0.60 | 0.07 |
+| 18 modules of one 32 x 64 frame, 5 s at 2 kHz | 0.6.0 | 32.3, 29.9, 32.6 | 8.2 to 8.9 | 8.0 to 8.7 | 9.6 to 10.2 | 4.0 to 4.9 |
+| | Now, singly | 35.6, 34.5, 36.0 | 12.5 to 13.1 | 6.6 to 7.3 | 10.1 to 10.4 | 5.1 to 5.3 |
+| | Blocks of 64 | 15.0, 14.5, 15.0 | 7.5 to 7.7 | 1.6 to 1.7 | 2.7 to 2.9 | 2.8 to 2.9 |
+| The same at 10 kHz, with a builder killed | Blocks of 256 | 7.4, 6.9, 7.4 | 4.1 to 4.3 | 0.9 to 1.0 | 1.2 | 0.8 to 0.9 |
+
+So the whole hall is **not** level with 0.6.0, though four modules were on the crowded machine. Its front-ends still take 0.88, as before these changes.
+With blocks, 10 kHz takes 5.1 to 5.4 cores, where the aim is 4. Front-ends have three fifths of that.
