@@ -4,6 +4,7 @@
 #include <ranges>
 #include <tuple>
 
+#include "builder/step_proof.h"
 #include "protocol/messages/train_messages.h"
 
 namespace trainline {
@@ -47,6 +48,16 @@ bool keep_pace(const DetectorConfig& detector, std::span<const Evidence* const> 
     }
   }
   return true;
+}
+
+// A module that is off by about the tolerance can be in step in one train, and not in the next.
+bool are_others_far_off(const DetectorConfig& detector, const std::map<unsigned, Evidence>& all,
+                        ModuleSet good) {
+  const Evidence& sound = all.at(good.lowest());
+  const Duration far = detector.beat.period / detector.triggers_in_train(sound.span) / 2;
+  return std::ranges::all_of(all, [&](const auto& it) {
+    return good.contains(it.first) || abs(prove_step(detector, it.second, sound).off_by) >= far;
+  });
 }
 
 }  // namespace
@@ -122,7 +133,11 @@ BlockStep::Outcome BlockStep::check() {
     if (last < offset + 3) continue;
     ++outcome.full_proofs;
     const ModuleSet good = outcome.trains[offset].good;
-    if (check_step(detector_, evidence_of(last), checked_by_).good != good) continue;
+    const std::map<unsigned, Evidence> evidence = evidence_of(last);
+    if (check_step(detector_, evidence, checked_by_).good != good ||
+        !are_others_far_off(detector_, evidence, good)) {
+      continue;
+    }
     // A module that is out of step must hear of the last train too.
     const std::uint32_t through = good == modules ? last : last - 1;
     copy_proof(offset, through, outcome.trains);
