@@ -126,6 +126,8 @@ What went wrong:
 
 About a quarter of the loop was the allocator. Now the raw frames of a readout group share one buffer, the encoding queue makes two allocations fewer, and look-ups of new trains stop early. Together, at 10 kHz with three modules, these took a front-end from 25 to 27 µs a train down to 21. I did not time them apart. A larger thread cache in glibc, with no fast bins, gained nothing in one try.
 
+The builder's shortcut once differed from the full proof, which only Clang's order of evaluating the test's random numbers showed. A module that is off by about the tolerance was apart at both ends of a stretch, and in step between them. The shortcut kept it apart throughout. It now applies beside such a module only if that is off by half a trigger or more. 20,000 random blocks then showed no difference.
+
 ## An attempt to break it
 
 A model that had not written the code ran blocks of 8 to 4,096 on real processes, on a machine with a load of 100 to 200. It killed and paused every role and the whole hall, cut links, lost packets, missed triggers, stopped and retuned within blocks, and read the runs back in every way. It saw no wrong pixel or ID. It did not try power cuts, full disks, large frames or stages.
