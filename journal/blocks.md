@@ -146,6 +146,7 @@ Its other two finds are known issues 2.141 and 3.102. Of about 25 older tests th
 ## Not settled
 
 - The slow links above, which must be mended before blocks become the default.
+- A model that read the simulator's checks found four places where they see less than before. `checker_frames.cpp` and `triggers.cpp` ignore chunks with another offset, also for single trains. With blocks, `checker.cpp` takes each outcome from the product's own `rows_of`, `checker_disks.cpp` checks only a dropped piece's first train, and `verdict_judge.cpp` skips lost trains in saved blocks.
 - 40 kHz on 12 cores leaves 17 µs for a module's train in the whole hall, and a front-end alone takes 19. Its loop has no single hot spot. The largest parts are handing on encoded trains, collecting read ones, and applying verdicts that have a result for each train. These would have to work by the group or the block.
 - With single triggers in a hall for 40 kHz, a range of 64 cells can have 65,536 verdicts, which stay in the catalog until it is sealed. Ranges must also end by time, or by their number of verdicts.
 - Sources' trains travel singly. A source's program is its own front-end and builder, so its cuts would have no rival.
