@@ -1,9 +1,12 @@
 #include "base/crc.h"
 
+#include <immintrin.h>
 #include <isa-l/crc.h>
 
 #include <algorithm>
 #include <array>
+
+#include "base/simd.h"
 
 namespace trainline {
 namespace {
@@ -27,6 +30,13 @@ constexpr auto kShifts = [] {
   return shifts;
 }();
 
+// The CRC instruction reduces the upper half of the product.
+[[gnu::target("sse4.2,pclmul")]] std::uint32_t multiply_fast(std::uint32_t one, std::uint32_t other) {
+  const std::uint64_t product =
+      _mm_cvtsi128_si64(_mm_clmulepi64_si128(_mm_cvtsi64_si128(one), _mm_cvtsi64_si128(other), 0)) << 1U;
+  return _mm_crc32_u32(0, product) ^ product >> 32U;
+}
+
 }  // namespace
 
 std::uint32_t crc32c(std::span<const std::byte> bytes, std::uint32_t before) {
@@ -42,8 +52,10 @@ std::uint32_t crc32c(std::span<const std::byte> bytes, std::uint32_t before) {
 }
 
 std::uint32_t join_crc32c(std::uint32_t first, std::uint32_t second, std::size_t second_bytes) {
+  // Every CPU that has AVX2 has those two instructions.
+  const auto times = best_simd_path() == SimdPath::portable ? multiply : multiply_fast;
   for (std::size_t bit = 0; first != 0 && second_bytes != 0; ++bit, second_bytes >>= 1U) {
-    if ((second_bytes & 1U) != 0) first = multiply(first, kShifts[bit]);
+    if ((second_bytes & 1U) != 0) first = times(first, kShifts[bit]);
   }
   return first ^ second;
 }

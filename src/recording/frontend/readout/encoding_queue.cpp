@@ -7,18 +7,17 @@ namespace {
 
 // A job pays for a wake-up and for new Huffman codes, and takes a few milliseconds.
 constexpr std::size_t kMostBytesInJob = 8 << 20;
-constexpr std::size_t kMostFramesInJob = 128;
+constexpr std::size_t kMostFramesInJob = 512;
 // Large jobs that run at once slow each other down, since they wait for memory, and all front-ends
 // of a machine have theirs at the same moment. So frames wait this long for a core that is at work.
 constexpr Duration kWaitForSameCore = 25ms;
 
 }  // namespace
 
-void EncodingQueue::add(TrainKey train, std::vector<ReadFrame> frames, Evidence evidence) {
+void EncodingQueue::add(TrainKey train, std::vector<ReadFrame> frames, const Evidence& evidence) {
   check(!frames.empty() && !keys_.contains(train), "a train has frames, and is encoded once");
   keys_.insert(train);
-  waiting_.push_back(
-      std::make_shared<Train>(Train{train, std::move(frames), std::move(evidence), host_.now()}));
+  waiting_.push_back(std::make_shared<Train>(train, std::move(frames), evidence, host_.now()));
 }
 
 std::optional<TrainKey> EncodingQueue::shed_beyond(std::size_t most) {
@@ -59,14 +58,14 @@ bool EncodingQueue::needs_another_core() const {
 }
 
 // The oldest with frames that are in no job.
-std::shared_ptr<EncodingQueue::Train> EncodingQueue::next_train() {
+std::shared_ptr<EncodingQueue::Train> EncodingQueue::next_train(Instant now) {
   while (begun_.empty() || begun_.back()->frames_begun == begun_.back()->frames.size()) {
     if (waiting_.empty()) return nullptr;
-    const std::shared_ptr<Train> train = std::move(waiting_.front());
+    std::shared_ptr<Train> train = std::move(waiting_.front());
     waiting_.pop_front();
-    train->encoder = hooks_.encoder_for(train->key, host_.now() - train->since);
+    train->encoder = hooks_.encoder_for(train->key, now - train->since);
     if (train->encoder) {
-      begun_.push_back(train);
+      begun_.push_back(std::move(train));
     } else {
       keys_.erase(train->key);
     }
@@ -75,13 +74,16 @@ std::shared_ptr<EncodingQueue::Train> EncodingQueue::next_train() {
 }
 
 std::shared_ptr<EncodingQueue::Job> EncodingQueue::next_job() {
-  const std::shared_ptr<Train> first = next_train();
+  const Instant now = host_.now();
+  const std::shared_ptr<Train> first = next_train(now);
   if (!first) return nullptr;
   auto job = std::make_shared<Job>();
   const ReadFrame& frame = first->frames.front();
   std::size_t room = std::clamp<std::size_t>(
       kMostBytesInJob / (frame.words.size() + frame.chunk.size()), 1, kMostFramesInJob);
-  for (auto train = first; train && train->encoder == first->encoder; train = next_train()) {
+  job->stretches.reserve(std::min(room, waiting_.size() + 1));
+  job->places.reserve(job->stretches.capacity());
+  for (auto train = first; train && train->encoder == first->encoder; train = next_train(now)) {
     const std::size_t frames = std::min(room, train->frames.size() - train->frames_begun);
     job->stretches.push_back({train->key.train, static_cast<unsigned>(train->frames_begun),
                               std::span(train->frames).subspan(train->frames_begun, frames)});

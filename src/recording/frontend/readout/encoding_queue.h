@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -32,7 +31,7 @@ class EncodingQueue {
   EncodingQueue(Host& host, Hooks hooks) : host_(host), hooks_(std::move(hooks)) {}
 
   // It waits for `run`, so that the trains that come together share their jobs.
-  void add(TrainKey train, std::vector<ReadFrame> frames, Evidence evidence);
+  void add(TrainKey train, std::vector<ReadFrame> frames, const Evidence& evidence);
   void run();
   // Drops the oldest train that no job has begun on, if more than `most` wait for that.
   std::optional<TrainKey> shed_beyond(std::size_t most);
@@ -41,12 +40,15 @@ class EncodingQueue {
 
  private:
   struct Train {
+    Train(TrainKey train, std::vector<ReadFrame> read, const Evidence& shown, Instant now)
+        : key(train), frames(std::move(read)), evidence(shown), since(now) {}
+
     TrainKey key;
     std::vector<ReadFrame> frames;
     Evidence evidence;
     Instant since;
     std::shared_ptr<const ModuleEncoder> encoder;
-    boost::container::small_vector<EncodedFrames, 1> parts;  // One for each job that has begun.
+    OftenOne<EncodedFrames> parts;  // One for each job that has begun.
     std::size_t frames_begun = 0;
     std::size_t frames_done = 0;
   };
@@ -58,7 +60,7 @@ class EncodingQueue {
   };
 
   [[nodiscard]] bool needs_another_core() const;
-  [[nodiscard]] std::shared_ptr<Train> next_train();
+  [[nodiscard]] std::shared_ptr<Train> next_train(Instant now);
   [[nodiscard]] std::shared_ptr<Job> next_job();
   void finish(Job& job);
 

@@ -11,8 +11,6 @@ namespace {
 
 // Small frames share a slot, to save calls.
 constexpr std::size_t kSlotBytes = 128 << 10;
-// A source that begins another train gives up on the oldest.
-constexpr std::size_t kMostOpenTrains = 4;
 
 }  // namespace
 
@@ -35,7 +33,7 @@ void FrameIntake::set_windows(std::vector<Demand::Window> windows) {
   windows_.swap(windows);
 }
 
-std::deque<FrameIntake::ReadTrain> FrameIntake::collect() {
+FrameIntake::Queue FrameIntake::collect() {
   const std::scoped_lock lock(mutex_);
   return std::exchange(queue_, {});
 }
@@ -104,25 +102,23 @@ void FrameIntake::fail_train(TrainId train, const ReadoutFault& fault) {
 
 void FrameIntake::skip_train(TrainId train) { deliver(train, ReadTrain::Outcome::skipped); }
 
-void FrameIntake::forget_train(TrainId train) { open_.erase(train); }
-
-FrameIntake::OpenTrain& FrameIntake::open(TrainId train) {
-  if (const auto found = open_.find(train); found != open_.end()) return found->second;
-  if (open_.size() == kMostOpenTrains) give_up_on_oldest();
-  OpenTrain begun{.order = trains_begun_++, .expected = shape_.frames};
-  {
-    const std::scoped_lock lock(mutex_);
-    const auto window =
-        std::ranges::find_if(windows_, [&](const auto& it) { return it.contains(train); });
-    if (window != windows_.end()) begun.run = window->run;
-  }
-  return open_.emplace(train, std::move(begun)).first->second;
+void FrameIntake::forget_train(TrainId train) {
+  std::erase_if(open_, [train](const OpenTrain& it) { return it.id == train; });
 }
 
-void FrameIntake::give_up_on_oldest() {
-  const auto oldest =
-      std::ranges::min_element(open_, {}, [](const auto& entry) { return entry.second.order; });
-  fail_train(oldest->first, fmt::format("never delivered frame {}", oldest->second.frames.size()));
+FrameIntake::OpenTrain& FrameIntake::open(TrainId train) {
+  const auto found = std::ranges::find(open_, train, &OpenTrain::id);
+  if (found != open_.end()) return *found;
+  if (open_.size() == kMostOpenTrains) {
+    const OpenTrain& oldest = open_.front();
+    fail_train(oldest.id, fmt::format("never delivered frame {}", oldest.frames.size()));
+  }
+  OpenTrain& begun = open_.emplace_back(OpenTrain{.id = train, .expected = shape_.frames});
+  const std::scoped_lock lock(mutex_);
+  const auto window =
+      std::ranges::find_if(windows_, [&](const auto& it) { return it.contains(train); });
+  if (window != windows_.end()) begun.run = window->run;
+  return begun;
 }
 
 void FrameIntake::deliver(TrainId train, ReadTrain::Outcome outcome, const ReadoutFault& fault) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <boost/container/deque.hpp>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -32,6 +32,10 @@ class FrameIntake final : public Intake {
     bool may_hide_pause = false;      // See Probation.
   };
 
+  // A std::deque would allocate for each train.
+  using Queue = boost::container::deque<
+      ReadTrain, void, boost::container::deque_options_t<boost::container::block_size<32>>>;
+
   // `on_delivery` is called on the source's thread. Within a run it is called only for the last
   // train of each ReadoutGroup, so the front-end must also collect once in each group's time.
   FrameIntake(const DetectorConfig& detector, std::function<void()> on_delivery);
@@ -41,7 +45,7 @@ class FrameIntake final : public Intake {
   // For the front-end's thread.
   // A train belongs to the first that has it.
   void set_windows(std::vector<Demand::Window> windows);
-  std::deque<ReadTrain> collect();
+  Queue collect();
 
   std::optional<Slot> take_slot() override;
   void give_back(Slot slot) override;
@@ -62,9 +66,11 @@ class FrameIntake final : public Intake {
     Bytes room;  // What committed frames have left of its buffer.
     bool is_free = true;
   };
+  // A source that begins another train gives up on the oldest.
+  static constexpr std::size_t kMostOpenTrains = 4;
   struct OpenTrain {
+    TrainId id{};
     std::optional<RunId> run;
-    std::uint64_t order = 0;  // In which trains were begun.
     std::vector<ReadFrame> frames;
     std::map<unsigned, ReadFrame> early;  // By position. They wait for those before them.
     Sighting sighting;
@@ -72,7 +78,6 @@ class FrameIntake final : public Intake {
   };
 
   OpenTrain& open(TrainId train);
-  void give_up_on_oldest();
   void deliver(TrainId train, ReadTrain::Outcome outcome, const ReadoutFault& fault = {});
 
   const Shape shape_;
@@ -83,13 +88,12 @@ class FrameIntake final : public Intake {
   // The source's.
   std::vector<SlotState> slots_;
   std::vector<unsigned> free_;  // The last one freed is used first.
-  std::map<TrainId, OpenTrain> open_;
-  std::uint64_t trains_begun_ = 0;
+  std::vector<OpenTrain> open_;  // In the order in which they were begun.
   std::optional<TrainId> previous_;
 
   std::mutex mutex_;  // Guards the rest.
   std::vector<Demand::Window> windows_;
-  std::deque<ReadTrain> queue_;
+  Queue queue_;
 };
 
 }  // namespace trainline

@@ -34,6 +34,7 @@ Duration ModuleRecipes::on_tick() {
   receiver_.on_tick();
   reader_.on_tick();
   constants_.on_tick();
+  last_.reset();
   if (catalog_.open_runs().empty()) encoders_.clear();
   return constants_.is_done() ? Duration::max() : kTickWhileLoading;
 }
@@ -43,13 +44,21 @@ std::shared_ptr<const ModuleEncoder> ModuleRecipes::encoder_for(TrainKey train, 
   if (run == nullptr) return nullptr;
   const std::vector<Piece>* loaded = constants_.find(dark_run_for(run->settings));
   const Piece* own = loaded == nullptr ? nullptr : &loaded->at(module_);
+  const Question question{catalog_.index(), run, &run->tuning_at(train.train), own, is_behind};
+  if (!last_ || last_->first != question) last_ = {question, find_encoder(question)};
+  return last_->second;
+}
+
+std::shared_ptr<const ModuleEncoder> ModuleRecipes::find_encoder(const Question& question) {
+  const Run* const run = question.run;
+  const Piece* const own = question.constants;
   ModuleRecipe recipe =
-      recipe_for(run->settings, run->tuning_at(train.train), module_,
+      recipe_for(run->settings, *question.tuning, module_,
                  own == nullptr ? std::nullopt : std::optional(own->info.digest.crc));
   // Stages are given corrected ADU, so their builders decode and correct every frame anyway.
   const bool is_for_stages = !config_.processing.stages.empty();
   const bool measures = own != nullptr || run->settings.shape.counts_photons;
-  if (measures ? is_behind || is_for_stages : run->settings.needs_constants()) {
+  if (measures ? question.is_behind || is_for_stages : run->settings.needs_constants()) {
     recipe = recipe.unjudged();
   }
   const auto known =

@@ -26,6 +26,18 @@ class ModuleRecipes {
   [[nodiscard]] std::shared_ptr<const ModuleEncoder> encoder_for(TrainKey train, bool is_behind);
 
  private:
+  // All that a recipe depends on, between two ticks.
+  struct Question {
+    std::uint64_t catalog_index = 0;
+    const Run* run = nullptr;
+    const Tuning* tuning = nullptr;
+    const Piece* constants = nullptr;
+    bool is_behind = false;
+    bool operator==(const Question&) const = default;
+  };
+
+  std::shared_ptr<const ModuleEncoder> find_encoder(const Question& question);
+
   const Config& config_;
   const Catalog& catalog_;
   unsigned module_;
@@ -33,6 +45,7 @@ class ModuleRecipes {
   RangeReader reader_;
   ConstantsLoader constants_;
   std::deque<std::shared_ptr<const ModuleEncoder>> encoders_;  // The newest first.
+  std::optional<std::pair<Question, std::shared_ptr<const ModuleEncoder>>> last_;
 };
 
 }  // namespace trainline

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <functional>
 #include <utility>
 
 #include "base/crc.h"
@@ -17,7 +18,30 @@ namespace {
 // Each segment is sent in a message of its own, which costs as much as copying this.
 constexpr std::size_t kWorthSegments = 64 << 10;
 
+// It is encoded as a FragmentSummary is.
+struct SummaryView {
+  std::vector<std::reference_wrapper<const TrainSummary>> trains;
+  std::uint32_t index_bytes = 0;
+  std::uint32_t index_crc = 0;
+};
+static_assert(boost::pfr::tuple_size_v<SummaryView> == boost::pfr::tuple_size_v<FragmentSummary>);
+
+// Trains that were encoded together lie back to back, and are sent as they lie.
+void append_joined(std::vector<Bytes> segments, std::vector<Bytes>& to) {
+  const auto all = std::make_shared<const std::vector<Bytes>>(std::move(segments));
+  for (auto next = all->begin(); next != all->end();) {
+    std::byte* const begin = next->data();
+    std::size_t size = next++->size();
+    for (; next != all->end() && next->data() == begin + size; ++next) size += next->size();
+    to.emplace_back(std::shared_ptr<std::byte>(all, begin), size);
+  }
+}
+
 }  // namespace
+
+static void save(FieldEncoder& out, const std::reference_wrapper<const TrainSummary>& summary) {
+  out(summary.get());
+}
 
 std::size_t EncodedTrain::size() const {
   constexpr std::size_t kForTrain = 48;  // In the summary and the index, as is the next.
@@ -68,21 +92,24 @@ EncodedFragment::EncodedFragment(TrainId first, std::uint64_t step,
                                  std::span<const EncodedTrain* const> trains)
     : segments_(1) {
   check(!trains.empty(), "a fragment has a train");
-  FragmentSummary summary;
+  SummaryView summary;
+  std::vector<Bytes> frames;
+  frames.reserve(trains.size() * trains.front()->segments.size());
   PieceIndex index{.constants_crc = trains.front()->summary.constants_crc};
   summary.trains.reserve(trains.size());
   index.chunks.reserve(trains.size() * trains.front()->chunks.size());
   for (const EncodedTrain* train : trains) {
     const TrainId id = train->summary.train;
     check(id >= first && (id - first) % step == 0 && (id - first) / step < kMostBlockTrains &&
-              (summary.trains.empty() || id > summary.trains.back().train),
+              (summary.trains.empty() || id > summary.trains.back().get().train),
           "a fragment's trains are of its block, and rise");
-    summary.trains.push_back(train->summary);
-    segments_.insert(segments_.end(), train->segments.begin(), train->segments.end());
+    summary.trains.emplace_back(train->summary);
+    frames.insert(frames.end(), train->segments.begin(), train->segments.end());
     for (const Chunk& chunk : train->chunks) {
       index.chunks.emplace_back(chunk).train = (id - first) / step;
     }
   }
+  append_joined(std::move(frames), segments_);
   segments_.push_back(encode_index(index));
   summary.index_bytes = segments_.back().size();
   summary.index_crc = crc32c(segments_.back().span());
@@ -90,9 +117,11 @@ EncodedFragment::EncodedFragment(TrainId first, std::uint64_t step,
   summary_bytes_ = segments_.front().size();
   summary_crc_ = crc32c(segments_.front().span());
 
-  check(summary_bytes_ + summary.piece_bytes() <= UINT32_MAX, "a fragment is under 4 GiB");
   ends_.reserve(segments_.size());
-  for (const Bytes& segment : segments_) ends_.push_back(size() + segment.size());
+  for (const Bytes& segment : segments_) {
+    check(size() + segment.size() <= UINT32_MAX, "a fragment is under 4 GiB");
+    ends_.push_back(size() + segment.size());
+  }
 }
 
 EncodedFragment::EncodedFragment(const EncodedTrain& single)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -18,18 +19,22 @@
 // The checksum that storage checks is joined from these, so it dates from the encoding.
 namespace trainline {
 
+// The fastest trains have one frame, and an allocation costs a tenth as much as encoding that.
+template <class T>
+using OftenOne = boost::container::small_vector<T, 1>;
+
 // Consecutive frames of one train.
 struct EncodedFrames {
-  std::vector<Bytes> segments;  // Their chunks, back to back.
-  std::vector<Chunk> chunks;    // Their offsets are not set.
+  OftenOne<Bytes> segments;  // Their chunks, back to back.
+  OftenOne<Chunk> chunks;    // Their offsets are not set.
   std::vector<FrameSummary> summaries;
 };
 
 // What a front-end keeps of one train. Its bytes are in segments, since several threads have made
 // them.
 struct EncodedTrain {
-  std::vector<Bytes> segments;
-  std::vector<Chunk> chunks;
+  OftenOne<Bytes> segments;
+  OftenOne<Chunk> chunks;
   TrainSummary summary;
 
   // About what it adds to a fragment.

@@ -136,6 +136,10 @@ class ModuleEncoder::Job {
     std::span<std::int16_t> corrected;
     EncodedFrames* out = nullptr;
   };
+  struct Owner {
+    EncodedFrames* out = nullptr;
+    std::size_t bytes = 0;
+  };
 
   // The encoder goes first where it can, because it hides the wait for the offsets.
   void run_together(std::span<const Frame> frames) {
@@ -216,8 +220,6 @@ class ModuleEncoder::Job {
   void encode(const Frame& frame, std::span<const std::byte> words, FrameSummary& summary,
               const ChunkEncoder::OnTile& on_tile = {}) {
     if (!encodes_) return;
-    if (frame.out != out_) end_segment(gathered_);
-    out_ = frame.out;
     thread_local Bytes scratch;
     segment_ = room_in<std::byte>(scratch, kSegmentBytes + room_for_chunk(words.size() / 2));
 
@@ -227,7 +229,9 @@ class ModuleEncoder::Job {
                                  segment_.subspan(gathered_), on_tile);
     summary.bytes = chunk.size;
     summary.crc = crc32c(segment_.subspan(gathered_, chunk.size));
-    out_->chunks.push_back(chunk);
+    frame.out->chunks.push_back(chunk);
+    if (owners_.empty() || owners_.back().out != frame.out) owners_.push_back({frame.out});
+    owners_.back().bytes += chunk.size;
     gathered_ += chunk.size;
     if (gathered_ >= kSegmentBytes) {
       end_segment(gathered_ == chunk.size ? gathered_ : kSegmentBytes);
@@ -235,10 +239,19 @@ class ModuleEncoder::Job {
     }
   }
 
-  // Bytes beyond `size` begin the next.
+  // Bytes beyond `size` begin the next. Small trains each get their part of it.
   void end_segment(std::size_t size) {
     if (size == 0) return;
-    stream_copy(segment_.first(size), out_->segments.emplace_back(Bytes::allocate(size)).data());
+    const Bytes segment = Bytes::allocate(size);
+    stream_copy(segment_.first(size), segment.data());
+    std::size_t given = 0;
+    for (Owner& owner : owners_) {
+      const std::size_t part = std::min(owner.bytes, size - given);
+      if (part != 0) owner.out->segments.push_back(segment.slice(given, part));
+      owner.bytes -= part;
+      given += part;
+    }
+    std::erase_if(owners_, [](const Owner& it) { return it.bytes == 0; });
     gathered_ -= size;
     std::ranges::copy(segment_.subspan(size, gathered_), segment_.begin());
   }
@@ -259,7 +272,7 @@ class ModuleEncoder::Job {
   ChunkEncoder encoder_;
   std::vector<RawFrame> raw_;  // These two are members to keep their memory.
   std::vector<FrameSummary> summaries_;
-  EncodedFrames* out_ = nullptr;  // Whose chunks are being gathered,
+  std::vector<Owner> owners_;  // Whose chunks are being gathered,
   std::span<std::byte> segment_;  // where,
   std::size_t gathered_ = 0;      // and how many bytes of them.
 };
