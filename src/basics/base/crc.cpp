@@ -31,9 +31,11 @@ constexpr auto kShifts = [] {
 }();
 
 // The CRC instruction reduces the upper half of the product.
-[[gnu::target("sse4.2,pclmul")]] std::uint32_t multiply_fast(std::uint32_t one, std::uint32_t other) {
+[[gnu::target("sse4.2,pclmul")]] std::uint32_t multiply_fast(std::uint32_t one,
+                                                             std::uint32_t other) {
   const std::uint64_t product =
-      _mm_cvtsi128_si64(_mm_clmulepi64_si128(_mm_cvtsi64_si128(one), _mm_cvtsi64_si128(other), 0)) << 1U;
+      _mm_cvtsi128_si64(_mm_clmulepi64_si128(_mm_cvtsi64_si128(one), _mm_cvtsi64_si128(other), 0))
+      << 1U;
   return _mm_crc32_u32(0, product) ^ product >> 32U;
 }
 

@@ -33,8 +33,9 @@ class FrameIntake final : public Intake {
   };
 
   // A std::deque would allocate for each train.
-  using Queue = boost::container::deque<
-      ReadTrain, void, boost::container::deque_options_t<boost::container::block_size<32>>>;
+  using Queue =
+      boost::container::deque<ReadTrain, void,
+                              boost::container::deque_options_t<boost::container::block_size<32>>>;
 
   // `on_delivery` is called on the source's thread. Within a run it is called only for the last
   // train of each ReadoutGroup, so the front-end must also collect once in each group's time.
@@ -87,7 +88,7 @@ class FrameIntake final : public Intake {
 
   // The source's.
   std::vector<SlotState> slots_;
-  std::vector<unsigned> free_;  // The last one freed is used first.
+  std::vector<unsigned> free_;   // The last one freed is used first.
   std::vector<OpenTrain> open_;  // In the order in which they were begun.
   std::optional<TrainId> previous_;
 

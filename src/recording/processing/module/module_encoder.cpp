@@ -272,7 +272,7 @@ class ModuleEncoder::Job {
   ChunkEncoder encoder_;
   std::vector<RawFrame> raw_;  // These two are members to keep their memory.
   std::vector<FrameSummary> summaries_;
-  std::vector<Owner> owners_;  // Whose chunks are being gathered,
+  std::vector<Owner> owners_;     // Whose chunks are being gathered,
   std::span<std::byte> segment_;  // where,
   std::size_t gathered_ = 0;      // and how many bytes of them.
 };
