@@ -69,6 +69,11 @@ bool PacketLog::holds(std::uint64_t position) const {
   return header().end.fetch_add(0) + kBlockBytes <= position + capacity_;
 }
 
+double PacketLog::age_of(std::uint64_t position) const {
+  return static_cast<double>(header().end.load() - position) /
+         static_cast<double>(capacity_ - kBlockBytes);
+}
+
 std::uint64_t PacketLog::oldest() const {
   const std::uint64_t limit = (header().end.load() / kBlockBytes + kSpareBlocks) * kBlockBytes;
   return limit - std::min<std::uint64_t>(limit, capacity_);

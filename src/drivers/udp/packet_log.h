@@ -58,6 +58,8 @@ class PacketLog {
   // For the reader. Nothing at the end of the log. Trust an entry only if the log still `holds` it.
   [[nodiscard]] std::optional<Entry> read(std::uint64_t position) const;
   [[nodiscard]] bool holds(std::uint64_t position) const;
+  // 0 for the newest position, and 1 once the log no longer holds it.
+  [[nodiscard]] double age_of(std::uint64_t position) const;
   // The first record that will not be overwritten at once.
   [[nodiscard]] std::uint64_t oldest() const;
   // Where a reader goes on that has been overtaken so many times since it last read all. It must

@@ -11,9 +11,9 @@
 
 #include "base/clock_pair.h"
 #include "base/process.h"
-#include "base/stream_copy.h"
 #include "sources/packet_sorter.h"
 #include "udp/intake_process.h"
+#include "udp/packet_loans.h"
 #include "udp/udp_checks.h"
 
 namespace trainline {
@@ -109,6 +109,7 @@ class UdpSource final : public Source {
     if (!log_) start_intake();
     log_->header().reader_seen = now();
     position_ = log_->oldest();
+    loans_ = PacketLoans(log_);
     drops_ = {};
   }
 
@@ -177,10 +178,11 @@ class UdpSource final : public Source {
   bool read_some() {
     const Instant began = now();
     log_->header().reader_seen = began;
-    {
-      const std::scoped_lock lock(mutex_);
-      sorter_.set_runs(runs_);
-    }
+    std::unique_lock lock(mutex_);
+    std::vector<PacketSorter::Run> runs = runs_;
+    lock.unlock();
+    loans_.rescue(runs);
+    sorter_.set_runs(std::move(runs));
     for (unsigned i = 0; i < kRecordsPerTurn; ++i) {
       const std::optional<PacketLog::Entry> entry = log_->read(position_);
       if (!log_->holds(oldest_in_use())) {
@@ -239,16 +241,8 @@ class UdpSource final : public Source {
     const std::size_t frame_bytes = detector_.shape.frame_bytes();
     for (unsigned position = 0; position < train.frames.size(); ++position) {
       const PacketSorter::Frame& frame = train.frames[position];
-      std::optional<Slot> slot = intake_->take_slot();
-      if (!slot) return intake_->skip_train(train.id);
-      stream_gather(frame.packets, jungfrau::kPixelBytes, slot->bytes.first(frame_bytes));
-      if (!log_->holds(starts_.front().second)) {
-        intake_->give_back(*slot);
-        return intake_->skip_train(train.id);
-      }
-      slot->cell = frame.cell;
-      slot->mode = frame.mode;
-      intake_->commit(*slot, train.id, position, 1);
+      intake_->lend(loans_.lend(train.id, frame.packets, frame_bytes, starts_.front().second),
+                    train.id, position, frame.cell, frame.mode);
     }
   }
 
@@ -305,7 +299,8 @@ class UdpSource final : public Source {
   const Demand* demand_ = nullptr;
 
   // The reader's.
-  std::unique_ptr<PacketLog> log_;
+  std::shared_ptr<PacketLog> log_;
+  PacketLoans loans_;
   pid_t child_ = 0;
   std::uint64_t position_ = 0;
   std::deque<std::pair<Instant, std::uint64_t>> starts_;  // Of the records that the sorter uses.

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -20,6 +21,8 @@
 // How a detector module gets its frames into a front-end. The detector sets the pace: its source
 // takes a slot, fills it, and commits it with the train ID that the hardware gave. No call waits.
 namespace trainline {
+
+class LentFrame;
 
 // Room for one or more whole frames, each (rows, cols) of the detector's pixel type.
 struct Slot {
@@ -64,6 +67,10 @@ class Intake {
   // copies nothing. Slots may come in any order, and those of a few trains may be mixed. A train is
   // delivered with its last missing frame.
   virtual void commit(Slot slot, TrainId train, unsigned first_frame, unsigned frames) = 0;
+  // The same for one frame that stays in the source's memory. If that is overwritten before the
+  // frame has been encoded, the train counts as skipped.
+  virtual void lend(std::shared_ptr<const LentFrame> frame, TrainId train, unsigned position,
+                    std::optional<std::uint16_t> cell, GainMode mode) = 0;
   // Fixes the run that the train belongs to. A train's first commit does so too.
   virtual void begin_train(TrainId train) = 0;
   // The train has only so many frames. Call it before they are committed.

@@ -80,7 +80,7 @@ std::shared_ptr<EncodingQueue::Job> EncodingQueue::next_job() {
   auto job = std::make_shared<Job>();
   const ReadFrame& frame = first->frames.front();
   std::size_t room = std::clamp<std::size_t>(
-      kMostBytesInJob / (frame.words.size() + frame.chunk.size()), 1, kMostFramesInJob);
+      kMostBytesInJob / (frame.view().size() + frame.chunk.size()), 1, kMostFramesInJob);
   job->stretches.reserve(std::min(room, waiting_.size() + 1));
   job->places.reserve(job->stretches.capacity());
   for (auto train = first; train && train->encoder == first->encoder; train = next_train(now)) {
@@ -107,6 +107,10 @@ void EncodingQueue::finish(Job& job) {
     const std::shared_ptr<Train> train = std::move(begun_.front());
     begun_.pop_front();
     keys_.erase(train->key);
+    if (std::ranges::any_of(train->parts, &EncodedFrames::is_spoiled)) {
+      hooks_.spoiled(train->key);
+      continue;
+    }
     hooks_.encoded(
         train->key,
         {train->encoder->gather(train->key.train, {train->parts.data(), train->parts.size()}),

@@ -26,6 +26,8 @@ class EncodingQueue {
     // if the train is no longer wanted.
     std::function<std::shared_ptr<const ModuleEncoder>(TrainKey, Duration waited)> encoder_for;
     std::function<void(TrainKey, Encoded, const Evidence&)> encoded;
+    // In place of that, if a lent frame was overwritten first.
+    std::function<void(TrainKey)> spoiled;
   };
 
   EncodingQueue(Host& host, Hooks hooks) : host_(host), hooks_(std::move(hooks)) {}

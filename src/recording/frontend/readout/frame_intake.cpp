@@ -62,27 +62,42 @@ void FrameIntake::commit(Slot slot, TrainId train, unsigned first_frame, unsigne
   const std::size_t size = shape_.frame_bytes();
   check(frames * size <= slot.bytes.size(), "committed frames lie in their slot");
   give_back(slot);
-  OpenTrain& state = open(train);
-  if (std::uint64_t{first_frame} + frames > state.expected) {
-    return fail_train(train, fmt::format("delivered more than {} frames", state.expected));
-  }
+  OpenTrain* const state = open_for(train, std::uint64_t{first_frame} + frames);
+  if (state == nullptr) return;
   Bytes& room = slots_[slot.number].room;
   for (unsigned i = 0; i < frames; ++i) {
     ReadFrame frame{room.slice(i * size, size), slot.cell, slot.mode};
     if (frame.cell) *frame.cell += i;
-    // Frames that come twice count once.
-    if (first_frame + i > state.frames.size()) {
-      state.early.try_emplace(first_frame + i, std::move(frame));
-    } else if (first_frame + i == state.frames.size()) {
-      state.frames.push_back(std::move(frame));
-      while (auto next = state.early.extract(state.frames.size())) {
-        state.frames.push_back(std::move(next.mapped()));
-      }
-    }
+    state->add(first_frame + i, std::move(frame));
   }
   const std::size_t used = frames * size;
   room = used == room.size() ? Bytes{} : room.slice(used, room.size() - used);
-  if (state.frames.size() == state.expected) deliver(train, ReadTrain::Outcome::whole);
+  if (state->frames.size() == state->expected) deliver(train, ReadTrain::Outcome::whole);
+}
+
+void FrameIntake::lend(std::shared_ptr<const LentFrame> frame, TrainId train, unsigned position,
+                       std::optional<std::uint16_t> cell, GainMode mode) {
+  OpenTrain* const state = open_for(train, std::uint64_t{position} + 1);
+  if (state == nullptr) return;
+  state->add(position, {.cell = cell, .mode = mode, .loan = std::move(frame)});
+  if (state->frames.size() == state->expected) deliver(train, ReadTrain::Outcome::whole);
+}
+
+FrameIntake::OpenTrain* FrameIntake::open_for(TrainId train, std::uint64_t frames) {
+  OpenTrain& state = open(train);
+  if (frames <= state.expected) return &state;
+  fail_train(train, fmt::format("delivered more than {} frames", state.expected));
+  return nullptr;
+}
+
+// Frames that come twice count once.
+void FrameIntake::OpenTrain::add(unsigned position, ReadFrame frame) {
+  if (position > frames.size()) {
+    early.try_emplace(position, std::move(frame));
+  } else if (position == frames.size()) {
+    frames.push_back(std::move(frame));
+    while (auto next = early.extract(frames.size())) frames.push_back(std::move(next.mapped()));
+  }
 }
 
 void FrameIntake::expect_frames(TrainId train, unsigned frames) {

@@ -51,6 +51,8 @@ class FrameIntake final : public Intake {
   std::optional<Slot> take_slot() override;
   void give_back(Slot slot) override;
   void commit(Slot slot, TrainId train, unsigned first_frame, unsigned frames) override;
+  void lend(std::shared_ptr<const LentFrame> frame, TrainId train, unsigned position,
+            std::optional<std::uint16_t> cell, GainMode mode) override;
   void begin_train(TrainId train) override { open(train); }
   void expect_frames(TrainId train, unsigned frames) override;
   using Intake::fail_train;
@@ -76,9 +78,13 @@ class FrameIntake final : public Intake {
     std::map<unsigned, ReadFrame> early;  // By position. They wait for those before them.
     Sighting sighting;
     unsigned expected = 0;  // Frames.
+
+    void add(unsigned position, ReadFrame frame);
   };
 
   OpenTrain& open(TrainId train);
+  // Null if the train has fewer frames. It has then failed.
+  OpenTrain* open_for(TrainId train, std::uint64_t frames);
   void deliver(TrainId train, ReadTrain::Outcome outcome, const ReadoutFault& fault = {});
 
   const Shape shape_;

@@ -30,7 +30,12 @@ void LiveSamples::answer(TrainId train, std::span<const ReadFrame> frames,
     const Bytes payload = Bytes::allocate(wanted.size() * shape_.frame_bytes());
     std::byte* next = payload.data();
     for (const ReadFrame& frame : wanted) {
-      next = std::ranges::copy(frame.words.span(), next).out;
+      const Bytes words = frame.loan ? frame.loan->gather() : frame.words;
+      if (words.empty()) {
+        refuse(request.builder, request.peek);
+        return true;
+      }
+      next = std::ranges::copy(words.span(), next).out;
       data.cells.push_back(frame.cell);
       data.modes.push_back(frame.mode);
     }

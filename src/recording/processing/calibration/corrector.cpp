@@ -353,7 +353,7 @@ FrameSums Corrector::unmeasured() const {
   return {.clipped = pixels, .uncalibrated = pixels};
 }
 
-FrameSums Corrector::correct(std::span<const std::byte> frame, unsigned position,
+FrameSums Corrector::correct(FrameWords frame, unsigned position,
                              std::span<std::int16_t> corrected, std::span<std::uint16_t> photons,
                              std::optional<unsigned> cell, GainMode mode) const {
   const RawFrame one{frame, position, cell, mode, corrected, photons};
@@ -388,6 +388,8 @@ std::vector<FrameSums> Corrector::correct_together(std::span<const RawFrame> fra
   return sums;
 }
 
+bool Corrector::takes_parts() const { return plan_.stage_maps && goes_by_parts(plan_); }
+
 bool Corrector::needs_only_light() const {
   return !plan_.stage_maps && plan_.stored != Processing::photons && !plan_.common_mode;
 }
@@ -419,7 +421,7 @@ FrameSums Corrector::correct_with_bad_cells(const RawFrame& given) const {
   // In a copy of the frame, the bad cells read as dark.
   thread_local std::vector<std::uint16_t> mended;
   mended.resize(pixels);
-  std::memcpy(mended.data(), frame.data(), frame.size());
+  std::memcpy(mended.data(), frame.whole().data(), frame.size());
   const std::span<const std::uint16_t> offsets = offsets_in(shape, plan_.constants);
   for (const std::uint32_t at : bad_cells) mended[at % pixels] = offsets[at];
   const FrameSums sums = correct_one_stage(
@@ -431,7 +433,7 @@ FrameSums Corrector::correct_with_bad_cells(const RawFrame& given) const {
   return sums;
 }
 
-void Corrector::remove_masked(std::vector<std::size_t>& pixels, std::span<const std::byte> frame,
+void Corrector::remove_masked(std::vector<std::size_t>& pixels, FrameWords frame,
                               unsigned position, std::optional<unsigned> cell,
                               GainMode mode) const {
   if (!fits(cell.value_or(position), mode)) return pixels.clear();
@@ -487,12 +489,12 @@ FrameSums Corrector::correct_one_stage(const RawFrame& given) const {
   }
   const Task task{plan_,
                   path_,
-                  stretch_of(plan_, frame, position),
+                  stretch_of(plan_, frame.whole(), position),
                   reinterpret_cast<std::int16_t*>(stripe.data()),
                   corrected.empty() ? nullptr : corrected.data(),
                   photons.empty() ? nullptr : photons.data()};
   if (corrected.empty() && photons.empty() && needs_only_light()) {
-    const Light all = light != nullptr ? *light : light_in(frame, position, 0, pixels);
+    const Light all = light != nullptr ? *light : light_in(frame.whole(), position, 0, pixels);
     if (const auto sums = sums_from(all, task)) return *sums;
   }
   const FrameSums sums = path_ == SimdPath::avx512 ? correct_with_avx512(task)

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/frame_words.h"
 #include "base/simd.h"
 #include "base/tuning.h"
 #include "processing/calibration/stage_maps.h"
@@ -31,7 +32,7 @@ struct FrameSums {
 
 // A frame to correct, and where its values go. Corrector::correct explains each part.
 struct RawFrame {
-  std::span<const std::byte> words;
+  FrameWords words;
   unsigned position = 0;
   std::optional<unsigned> cell;
   GainMode mode;
@@ -57,13 +58,15 @@ class Corrector {
   // The frame may have any alignment. `corrected` (ADU, or kMaskedPixel) and `photons` (counts, or
   // kUnknownCount) are each filled, unless they are empty. `position` is the frame's in a full
   // train, which is its row of the offsets. `cell` is its memory cell, if that is another number.
-  [[nodiscard]] FrameSums correct(std::span<const std::byte> frame, unsigned position,
+  [[nodiscard]] FrameSums correct(FrameWords frame, unsigned position,
                                   std::span<std::int16_t> corrected = {},
                                   std::span<std::uint16_t> photons = {},
                                   std::optional<unsigned> cell = {}, GainMode mode = {}) const;
   // The same for each frame. Frames that need the same constants take each tile in turn, so that
   // the constants come from memory only once. Eight frames get nearly all of that gain.
   [[nodiscard]] std::vector<FrameSums> correct_together(std::span<const RawFrame> frames) const;
+  // Whether frames may be in parts. Otherwise they must be whole.
+  [[nodiscard]] bool takes_parts() const;
   // Whether frames at this position need no more than their light, unless they have outputs. A
   // caller that passes over the pixels anyway can then add that up, and spare them a second pass.
   [[nodiscard]] bool goes_by_light(unsigned position) const;
@@ -76,7 +79,7 @@ class Corrector {
               std::optional<unsigned> cell = {}, GainMode mode = {}) const;
 
   // Leaves of the pixels those to which `correct` would not give kMaskedPixel.
-  void remove_masked(std::vector<std::size_t>& pixels, std::span<const std::byte> frame,
+  void remove_masked(std::vector<std::size_t>& pixels, FrameWords frame,
                      unsigned position, std::optional<unsigned> cell = {},
                      GainMode mode = {}) const;
 

@@ -155,6 +155,7 @@ class StageCorrection {
       : plan_(plan),
         shape_(plan.shape),
         path_(path),
+        words_(given.words),
         outputs_(given.outputs),
         tile_rows_(plan.common_mode ? kChipSide
                                     : std::max<std::size_t>(1, kTilePixels / shape_.cols)) {
@@ -169,7 +170,8 @@ class StageCorrection {
     values_ = values.data();
     states_ = states.data();
 
-    in_.analog = frame.data();
+    check(frame.is_whole() || goes_by_parts(plan), "a tile lies in one stretch");
+    in_.analog = frame.at(0);
     in_.scale = arrays->scale(shape_.gain_stages, plan.conversion);
     for (unsigned stage = 0; stage < 3; ++stage) {
       in_.pedestal[stage] = arrays->pedestal.at(cell, stage % shape_.stages()).data();
@@ -181,12 +183,12 @@ class StageCorrection {
       in_.pedestal[stage] = unknown.data();
     }
     if (shape_.planes() == 2) {
-      in_.gain_signal = frame.data() + 2 * shape_.frame_pixels();
+      in_.gain_signal = frame.at(2 * shape_.frame_pixels());
       in_.threshold = {maps.threshold.at(cell, 0).data(), maps.threshold.at(cell, 1).data()};
     }
     const bool goes_by_frame = shape_.stages() == 1 && plan.conversion.ceiling_adu == 0;
     in_.ceiling =
-        ceiling_for(plan.conversion.ceiling_adu, goes_by_frame ? highest_in(path, frame) : 0);
+        ceiling_for(plan.conversion.ceiling_adu, goes_by_frame ? highest_in(path, frame.whole()) : 0);
     if (shape_.gain_stages == GainStages::jungfrau) in_.ceiling = jungfrau::ceiling_in(mode);
     pass_ = {in_,
              shape_.gain_stages,
@@ -209,7 +211,7 @@ class StageCorrection {
 
   [[nodiscard]] bool is_masked(std::size_t pixel) const {
     return in_.is_bad(pixel) || (shape_.gain_stages == GainStages::jungfrau &&
-                                 jungfrau::is_invalid(word_at(in_.analog, pixel)));
+                                 jungfrau::is_invalid(words_.word(pixel)));
   }
 
   [[nodiscard]] bool is_finished() const { return top_ >= shape_.rows; }
@@ -229,6 +231,8 @@ class StageCorrection {
     rows_ = std::min(tile_rows_, shape_.rows - top_);
     first_ = top_ * shape_.cols;
     count_ = rows_ * shape_.cols;
+    // The loops count pixels from the frame's start, so they get where that would be.
+    pass_.in.analog = in_.analog = words_.at(2 * first_) - 2 * first_;
     if (!take_short_way<kKind>()) {
       calibrate<kKind>();
       if (plan_.common_mode) subtract_common_mode();
@@ -431,6 +435,7 @@ class StageCorrection {
   const Corrector::Plan& plan_;
   const Shape& shape_;
   SimdPath path_;
+  FrameWords words_;
   StageOutputs outputs_;
   std::size_t tile_rows_;
   Input in_;
@@ -455,6 +460,12 @@ void run_portably(std::span<StageCorrection> frames) { take_turns(frames); }
 [[TRAINLINE_AVX512]] void run_with_avx512(std::span<StageCorrection> frames) { take_turns(frames); }
 
 }  // namespace
+
+bool goes_by_parts(const Corrector::Plan& plan) {
+  static_assert(2 * kTilePixels == FrameWords::kPartBytes);
+  return plan.shape.gain_stages == GainStages::jungfrau && !plan.common_mode &&
+         kTilePixels % plan.shape.cols == 0;
+}
 
 std::vector<FrameSums> correct_by_stage(const Corrector::Plan& plan, SimdPath path,
                                         std::span<const StageFrame> frames) {
@@ -509,8 +520,8 @@ void find_stages(const Shape& shape, const std::optional<StageMaps>& maps,
 }
 
 bool is_saturated(const Shape& shape, const Conversion& conversion,
-                  std::span<const std::byte> frame, std::size_t pixel, GainMode mode) {
-  const std::int32_t word = word_at(frame.data(), pixel);
+                  FrameWords frame, std::size_t pixel, GainMode mode) {
+  const std::int32_t word = frame.word(pixel);
   return shape.gain_stages == GainStages::jungfrau
              ? jungfrau::is_saturated(word, jungfrau::ceiling_in(mode))
              : word >= ceiling_for(conversion.ceiling_adu, 0);

@@ -17,11 +17,14 @@ struct StageOutputs {
 };
 
 struct StageFrame {
-  std::span<const std::byte> words;
+  FrameWords words;
   unsigned cell = 0;
   GainMode mode;
   StageOutputs outputs;
 };
+
+// Whether each tile lies in one part of a frame, so that frames need not be whole.
+bool goes_by_parts(const Corrector::Plan& plan);
 
 // The constants must fit the frames. Neighbours that need the same ones take each tile in turn.
 std::vector<FrameSums> correct_by_stage(const Corrector::Plan& plan, SimdPath path,
@@ -38,7 +41,7 @@ void find_stages(const Shape& shape, const std::optional<StageMaps>& maps,
 
 // Of a detector with gain stages.
 bool is_saturated(const Shape& shape, const Conversion& conversion,
-                  std::span<const std::byte> frame, std::size_t pixel, GainMode mode);
+                  FrameWords frame, std::size_t pixel, GainMode mode);
 
 // The saturated and invalid pixels of a frame for which there are no constants.
 FrameSums count_clipped(const Shape& shape, const Conversion& conversion,

@@ -55,7 +55,7 @@ Plan plan_segment(Planner& planner, std::size_t bytes, unsigned most_millibits, 
 // One frame on its way into a chunk.
 class FrameEncoding {
  public:
-  FrameEncoding(const Kernels& kernels, std::span<const std::byte> frame,
+  FrameEncoding(const Kernels& kernels, FrameWords frame,
                 std::span<const std::uint16_t> offsets, std::size_t turn, Planner& low_planner,
                 Planner& high_planner, const ChunkEncoder::OnTile& on_tile)
       : kernels_(kernels),
@@ -147,7 +147,7 @@ class FrameEncoding {
   }
 
   const Kernels& kernels_;
-  std::span<const std::byte> frame_;
+  FrameWords frame_;
   std::span<const std::uint16_t> offsets_;
   std::size_t pixels_, turn_;
   Planner &low_planner_, &high_planner_;
@@ -167,7 +167,7 @@ std::size_t ChunkEncoder::slack_bytes(std::size_t pixels) {
   return pixels + BlockHeader::kMostBytes + BitWriter::kOverrunBytes;
 }
 
-std::size_t ChunkEncoder::encode(std::span<const std::byte> frame,
+std::size_t ChunkEncoder::encode(FrameWords frame,
                                  std::span<const std::uint16_t> offsets, std::span<std::byte> out,
                                  const OnTile& on_tile) {
   const std::size_t pixels = frame.size() / 2;

@@ -12,6 +12,7 @@ namespace {
 constexpr std::uint64_t kAdlerModulus = 65521;
 constexpr std::size_t kStretch = Sample::kStretch;
 constexpr std::array<std::uint16_t, Tile::kMostPixels> kNoOffsets{};
+static_assert(FrameWords::kPartBytes % (2 * Tile::kMostPixels) == 0, "a tile lies in one part");
 
 void append_reduced(ByteSums& sums, const ByteSums& next, std::size_t next_size) {
   sums.append(next, next_size);
@@ -21,16 +22,16 @@ void append_reduced(ByteSums& sums, const ByteSums& next, std::size_t next_size)
 }  // namespace
 
 // NOLINTNEXTLINE(*-member-init): only what is filled is read.
-FrameSplitter::FrameSplitter(const Kernels& kernels, std::span<const std::byte> frame,
+FrameSplitter::FrameSplitter(const Kernels& kernels, FrameWords frame,
                              std::span<const std::uint16_t> offsets, std::uint8_t* planes)
     : kernels_(kernels),
-      frame_(frame.data()),
+      frame_(frame),
       offsets_(offsets),
       planes_(planes),
       pixels_(frame.size() / 2) {}
 
 Tile FrameSplitter::tile_at(std::size_t first, std::size_t most) const {
-  return {frame_ + 2 * first, offsets_.empty() ? kNoOffsets.data() : offsets_.data() + first,
+  return {frame_.at(2 * first), offsets_.empty() ? kNoOffsets.data() : offsets_.data() + first,
           std::min(most, pixels_ - first)};
 }
 

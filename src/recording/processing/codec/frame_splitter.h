@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/frame_words.h"
 #include "processing/codec/blocks.h"
 #include "processing/codec/kernels.h"
 
@@ -14,7 +15,7 @@ namespace trainline {
 class FrameSplitter {
  public:
   // `offsets` may be empty. `planes` has room for the frame.
-  FrameSplitter(const Kernels& kernels, std::span<const std::byte> frame,
+  FrameSplitter(const Kernels& kernels, FrameWords frame,
                 std::span<const std::uint16_t> offsets, std::uint8_t* planes);
 
   // The low bytes of Sample::kStretch pixels, which need not have been split.
@@ -36,7 +37,7 @@ class FrameSplitter {
   [[nodiscard]] Tile tile_at(std::size_t first, std::size_t most) const;
 
   const Kernels& kernels_;
-  const std::byte* frame_;
+  FrameWords frame_;
   std::span<const std::uint16_t> offsets_;
   std::uint8_t* planes_;
   std::size_t pixels_;

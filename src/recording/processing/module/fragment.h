@@ -28,6 +28,7 @@ struct EncodedFrames {
   OftenOne<Bytes> segments;  // Their chunks, back to back.
   OftenOne<Chunk> chunks;    // Their offsets are not set.
   std::vector<FrameSummary> summaries;
+  bool is_spoiled = false;  // A lent frame did not hold, so all this is worthless.
 };
 
 // What a front-end keeps of one train. Its bytes are in segments, since several threads have made

@@ -108,8 +108,8 @@ class ModuleEncoder::Job {
       if (tools_.plain) {
         tools_.plain->add(frame, position, encodes_, out);
       } else {
-        frames_.push_back({stretch.train, position, frame.words.span(), frame.cell, frame.mode,
-                           corrected.subspan(position * pixels, pixels), &out});
+        frames_.push_back({stretch.train, position, frame.view(), frame.cell, frame.mode,
+                           corrected.subspan(position * pixels, pixels), &out, frame.loan.get()});
       }
       ++position;
     }
@@ -120,7 +120,10 @@ class ModuleEncoder::Job {
     const bool share_constants = tools_.corrector && tools_.corrector->plan().stage_maps;
     const std::size_t most = share_constants ? kFramesTogether : 1;
     for (std::size_t done = 0; done < frames_.size(); done += most) {
-      run_together(std::span(frames_).subspan(done, std::min(most, frames_.size() - done)));
+      const std::span some = std::span(frames_).subspan(done, std::min(most, frames_.size() - done));
+      if (!takes_parts()) gather_parts(some);
+      run_together(some);
+      for (const Frame& frame : some) check_loan(frame);
     }
     end_segment(gathered_);
     frames_.clear();
@@ -130,16 +133,40 @@ class ModuleEncoder::Job {
   struct Frame {
     TrainId train{};
     unsigned position = 0;
-    std::span<const std::byte> words;
+    FrameWords words;
     std::optional<std::uint16_t> cell;
     GainMode mode;
     std::span<std::int16_t> corrected;
     EncodedFrames* out = nullptr;
+    const LentFrame* loan = nullptr;  // Unless the words are safe.
   };
   struct Owner {
     EncodedFrames* out = nullptr;
     std::size_t bytes = 0;
   };
+
+  [[nodiscard]] bool takes_parts() const {
+    return !recipe_.judges || (owner_.is_calibrated_ && tools_.corrector && tools_.corrector->takes_parts());
+  }
+
+  void gather_parts(std::span<Frame> frames) const {
+    const std::size_t size = recipe_.shape.frame_bytes();
+    thread_local Bytes scratch;
+    for (std::size_t i = 0; i < frames.size(); ++i) {
+      Frame& frame = frames[i];
+      if (frame.words.is_whole()) continue;
+      const std::span whole = room_in<std::byte>(scratch, frames.size() * size).subspan(i * size, size);
+      for (std::size_t at = 0; at < size; at += FrameWords::kPartBytes) {
+        std::copy_n(frame.words.at(at), std::min(FrameWords::kPartBytes, size - at), &whole[at]);
+      }
+      check_loan(frame);
+      frame.words = whole;
+    }
+  }
+
+  static void check_loan(const Frame& frame) {
+    if (frame.loan != nullptr && !frame.loan->has_held(frame.words)) frame.out->is_spoiled = true;
+  }
 
   // The encoder goes first where it can, because it hides the wait for the offsets.
   void run_together(std::span<const Frame> frames) {
@@ -171,7 +198,7 @@ class ModuleEncoder::Job {
       }
       if (tools_.corrector) judge(frame, sums[i], raw_[i].photons, summary);
       if (recipe_.judges && !owner_.is_calibrated_) {
-        add_clipped(count_clipped(recipe_.shape, recipe_.conversion, frame.words, frame.mode),
+        add_clipped(count_clipped(recipe_.shape, recipe_.conversion, frame.words.whole(), frame.mode),
                     summary);
       }
       frame.out->summaries.push_back(std::move(summary));
@@ -213,11 +240,11 @@ class ModuleEncoder::Job {
     }
     raw.light = &light;
     encode(frame, frame.words, summary, [&](std::size_t first, std::size_t count) {
-      light.add(tools_.corrector->light_in(raw.words, raw.position, first, count));
+      light.add(tools_.corrector->light_in(raw.words.whole(), raw.position, first, count));
     });
   }
 
-  void encode(const Frame& frame, std::span<const std::byte> words, FrameSummary& summary,
+  void encode(const Frame& frame, FrameWords words, FrameSummary& summary,
               const ChunkEncoder::OnTile& on_tile = {}) {
     if (!encodes_) return;
     thread_local Bytes scratch;

@@ -9,6 +9,7 @@
 
 #include "base/geometry.h"
 #include "base/image_series.h"
+#include "base/lent_frame.h"
 #include "base/tuning.h"
 #include "processing/module/fragment.h"
 #include "processing/scattering/placed_module.h"
@@ -50,6 +51,9 @@ struct ReadFrame {
   std::optional<std::uint16_t> cell;  // The storage cell, if the detector named it.
   GainMode mode;
   Bytes chunk;  // In place of the words, if a plain frame came as it is to be stored.
+  std::shared_ptr<const LentFrame> loan;  // Likewise, if it has not been copied. Never a plain one.
+
+  [[nodiscard]] FrameWords view() const { return loan ? loan->words() : words.span(); }
 };
 
 // Consecutive frames of one train.

@@ -27,10 +27,11 @@ unsigned count_in_block(std::span<const std::byte> words, std::uint16_t value) {
 }
 
 // Words in which no bit is set, as a readout without a signal gives.
-std::size_t count_zeros(std::span<const std::byte> words) {
+std::size_t count_zeros(FrameWords words, std::size_t bytes) {
+  static_assert(FrameWords::kPartBytes % (2 * kBlock) == 0);
   std::size_t zeros = 0;
-  for (std::size_t at = 0; at < words.size(); at += 2 * kBlock) {
-    zeros += count_in_block(words.subspan(at, std::min(2 * kBlock, words.size() - at)), 0);
+  for (std::size_t at = 0; at < bytes; at += 2 * kBlock) {
+    zeros += count_in_block({words.at(at), std::min(2 * kBlock, bytes - at)}, 0);
   }
   return zeros;
 }
@@ -48,7 +49,7 @@ std::vector<std::size_t> unknown_among(std::span<const std::uint16_t> counts) {
 }
 
 // Of zeros, those that lie over a photon below their pedestals. Few frames need this.
-std::size_t count_low_zeros(const Corrector& corrector, std::span<const std::byte> frame,
+std::size_t count_low_zeros(const Corrector& corrector, FrameWords frame,
                             Pulse pulse, GainMode mode) {
   thread_local std::vector<std::int16_t> adu;
   adu.resize(corrector.plan().shape.frame_pixels());
@@ -56,7 +57,7 @@ std::size_t count_low_zeros(const Corrector& corrector, std::span<const std::byt
   const int lowest = -static_cast<int>(corrector.plan().conversion.adu_per_photon);
   std::size_t zeros = 0;
   for (std::size_t i = 0; i < adu.size(); ++i) {
-    zeros += adu[i] != kMaskedPixel && adu[i] < lowest && word_at(frame, i) == 0 ? 1 : 0;
+    zeros += adu[i] != kMaskedPixel && adu[i] < lowest && frame.word(i) == 0 ? 1 : 0;
   }
   return zeros;
 }
@@ -75,11 +76,11 @@ SpotSearch::SpotSearch(Corrector corrector, Sensor sensor, const SpotTuning& tun
   }
 }
 
-FoundSpots SpotSearch::find(std::span<const std::byte> frame, Pulse pulse, GainMode mode,
+FoundSpots SpotSearch::find(FrameWords frame, Pulse pulse, GainMode mode,
                             const FrameSums& sums, std::span<std::uint16_t> counts) const {
   const std::size_t most_unread = counts.size() / kPixelsPerUnread;
   std::size_t unread = sums.invalid;
-  if (count_zeros(frame.first(counts.size_bytes())) > most_unread) {
+  if (count_zeros(frame, counts.size_bytes()) > most_unread) {
     unread += count_low_zeros(corrector_, frame, pulse, mode);
   }
   // Saturated pixels are the brightest of all, and those in a later stage that has no constants are
