@@ -1,7 +1,6 @@
 # I(q) from running sums down the columns
 
-`processing/scattering/integrator.h` gives one module's share of a frame's I(q). Nothing calls it yet but its tests and `bench_integration`: where a run stores 400 numbers for each frame is still open,
-since verdicts go through the catalog and are too small for them.
+`processing/scattering/integrator.h` gives one module's share of a frame's I(q).
 
 The aim was pyFAI's result to 0.1%, at 8 GB/s a core. That is 1.4 pixels a cycle at 2.8 GHz.
 
@@ -45,3 +44,21 @@ Six measured frames, 400 bins, with and without a polarisation of 0.99:
 
 On that frame NumPy in float64 gives our numbers to 5 × 10⁻¹⁶. So the difference is pyFAI's, probably pixels on a bin's edge.
 Its Cython methods also gave another first bin when the range began above 0, by 0.8% with 6 bins. Its NumPy method gave ours.
+
+## Where the curves are stored
+
+Front-ends integrate in the pass that counts photons, and each frame's summary carries its module's sums. The builder adds them up, so `--keep none` needs no frame at all.
+A train of the brief's hall has 0.56 MB of curves.
+
+| Place | For | Against |
+|---|---|---|
+| The verdict | All other results are there | 5.6 MB/s through etcd, and to every node |
+| A track, fed by builders | Files and fetch exist | Its verdict could be of another attempt than the frames', with other modules |
+| A new part beside modules and parity | Readers would get only the curves | Layouts, sealing, repair and adoption would all have to know it |
+| Each module's own sums, in its annex | It follows `--modules` | About 13 times the bytes, and every reader must add modules up |
+| **The whole curve, in the annex of the train's first module** | Parity, repair, adoption and the archive need no change | `fetch --no-frames` reads that module's frames too |
+
+None but the last was built. A fetch copies the curves into DA02, beside the other results. It reads the pieces from the folder that it has just written where it can, so a single module's frames do not cross the network twice.
+
+Curves are of counted photons, and not of corrected ADU. Those have 16 bits, which a JUNGFRAU's second gain stage overflows.
+A counter's frames take the vector path only if they fit it. Fractions, counts over 65,533 and saturated pixels go one by one.

@@ -122,7 +122,7 @@ class Hall:
         *,
         dark: bool = False,
         processing: Literal["raw", "offset", "photons"] | None = None,
-        keep: Literal["all", "hits", "spots"] = "all",
+        keep: Literal["all", "hits", "spots", "none"] = "all",
         also_keep: float | None = None,
         pulses: Iterable[int] | None = None,
         cells: Iterable[int] | None = None,
@@ -133,6 +133,9 @@ class Hall:
         metadata: Mapping[str, Any] | None = None,
         queue: bool = False,
         first_train: int | None = None,
+        integrate: bool = False,
+        q_range: tuple[float, float] | None = None,
+        q_bins: int | None = None,
     ) -> Run:
         """Without `trains`, the run lasts until `stop_run`.
 
@@ -142,11 +145,16 @@ class Hall:
         `metadata` are free keys, with any values that JSON can hold.
         With `queue`, if runs have triggers to come, it begins on the trigger after their last.
         `first_train` is the ID for the first image of a detector that gives no IDs.
+        With `integrate`, it stores each frame's I(q), in `q_bins` bins over `q_range`, in 1/Å.
         """
         if trains is not None and not 1 <= trains <= 10**9:
             raise Invalid("a run has from 1 to 1,000,000,000 trains")
         if first_train is not None and not 1 <= first_train < 2**64:
             raise Invalid(f"{first_train} is not a train ID")
+        if not integrate and (q_range is not None or q_bins is not None):
+            raise Invalid("q_range and q_bins need integrate=True")
+        if q_bins is not None and not 1 <= q_bins < 2**32:
+            raise Invalid(f"{q_bins} is not a number of bins")
         labels = labels_of(sample, proposal, comment, metadata)
         ids, in_cells = pulse_list("pulses", pulses), pulse_list("cells", cells)
         chosen = None if sources is None else _names(sources)
@@ -163,6 +171,9 @@ class Hall:
             chosen,
             queue,
             first_train,
+            integrate,
+            q_range,
+            q_bins,
         )
         return Run._of(self._config, run)
 

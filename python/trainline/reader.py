@@ -85,7 +85,7 @@ class FetchedRun:
             )
 
     def __getstate__(self) -> dict[str, Any]:
-        local = ("trains", "_reader", "_source_readers", "_spare")
+        local = ("trains", "_reader", "_source_readers", "_spare", "_curves")
         return {name: it for name, it in vars(self).items() if name not in local}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
@@ -152,6 +152,27 @@ class FetchedRun:
     def steps(self) -> list[Step]:
         """Those steps of the run's scan that have some of the folder's trains."""
         return [Step(*it) for it in self._ask(_core.RunReader.scan)[1]]
+
+    @cached_property
+    def _curves(self) -> _core.CurveReader:
+        return self._ask(_core.RunReader.open_curves)
+
+    @property
+    def q(self) -> NDArray[np.float64]:
+        """The middles of the bins of `iq`, in 1/Å."""
+        return np.array(self._curves.q())
+
+    def iq(self, train: int) -> NDArray[np.float32]:
+        """One train's I(q) as (frames, bins), for all its frames, whether kept or not. It is in
+        photons for a pixel, and NaN where no pixel was counted."""
+        if not 0 <= operator.index(train) < 2**64:
+            raise Invalid(f"{train} is not a train ID")
+        try:
+            values = self._curves.read(train)
+        except Failed:  # A fetch may have moved the train into a longer file.
+            vars(self).pop("_curves", None)
+            values = self._curves.read(train)
+        return np.frombuffer(bytearray(values), np.float32).reshape(-1, len(self.q))
 
     def arrays(self, source: str, train: int) -> dict[str, NDArray[Any]] | None:
         """What a further source handed in for one train, or None if the folder has nothing."""

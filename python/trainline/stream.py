@@ -38,6 +38,10 @@ class Train:
     """The recorded devices' values at the trigger, by device and property. None is unknown."""
     skipped: int
     """How many trains the group has skipped since it took the train before."""
+    iq: NDArray[np.float32] | None = field(default=None, repr=False)
+    """If the run integrates: I(q) as (frames, bins), for all frames, whether in `data` or not."""
+    q: NDArray[np.float64] | None = field(default=None, repr=False)
+    """The middles of those bins, in 1/Å."""
 
 
 class Stream:
@@ -77,7 +81,7 @@ class Stream:
             unread.extend(filter(None, map(self._core.next, [wait])))
             if not unread and (self._closed or time.monotonic() >= deadline):
                 return None
-        found = unread[0]
+        *found, curves, q = unread[0]
         train, run, triggered_at, pixels, shape, positions, pulses, missing, values, skipped = found
         data = np.frombuffer(pixels, np.float32) if shape[0] else np.empty(0, np.float32)
         result = Train(
@@ -90,6 +94,8 @@ class Stream:
             missing_modules=tuple(missing),
             values={device: _with_unknown(it) for device, it in values.items()},
             skipped=skipped,
+            iq=np.frombuffer(curves, np.float32).reshape(-1, len(q)) if q else None,
+            q=np.array(q) if q else None,
         )
         del unread[0]
         return result

@@ -24,7 +24,7 @@ class Profile:
     spec: HallSpec
     needs_whole_machine: bool
     emulated: bool = False  # Replayed frames come from the emulator, as UDP packets.
-    shares_memory: bool = False  # Between the nodes of one host.
+    shares_memory: bool = True  # Between the nodes of one host.
 
 
 # Times are the same in both. Files are short, so that every fault is near a file boundary.
@@ -33,7 +33,7 @@ PROFILES = {
     "hall": Profile(HallSpec(Shape(16, 352, 64, 64), 40, 8, trains_per_file=32), True),
 }
 PROFILES |= {f"{name}-udp": replace(it, emulated=True) for name, it in PROFILES.items()}
-PROFILES |= {f"{name}-shared": replace(it, shares_memory=True) for name, it in PROFILES.items()}
+PROFILES |= {f"{name}-tcp": replace(it, shares_memory=False) for name, it in PROFILES.items()}
 # One-image trains, of which a short fault opens thousands.
 PROFILES["khz"] = Profile(HallSpec(Shape(4, 1, 32, 64), 4, 4, rate_hz=2000), False)
 PROFILES["blocks"] = Profile(replace(PROFILES["khz"].spec, block_trains=64), False)
@@ -65,8 +65,8 @@ class Rig:
     def configure(self, spec=None, apart=(), wrappers=None, folder="hall"):
         """A hall that is not started yet. The nodes in `apart` get a host of their own."""
         spec, wrappers = spec or self.spec(), dict(wrappers or {})
-        if self._shares_memory:
-            spec = replace(spec, hall_keys={"shared_memory": True, **spec.hall_keys})
+        if not self._shares_memory:
+            spec = replace(spec, hall_keys={"shared_memory": False, **spec.hall_keys})
         if apart:
             need_privileges()
             self.network = Network(apart)

@@ -7,7 +7,7 @@
 namespace trainline {
 
 enum class Processing : std::uint8_t { raw, offset, photons };
-enum class Keep : std::uint8_t { all, hits, spots };
+enum class Keep : std::uint8_t { all, hits, spots, none };
 
 // A pixel with gain stages lowers its gain when it gets much light, and tells which gain it used.
 // Stored: add only at the end.

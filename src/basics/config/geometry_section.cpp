@@ -55,6 +55,7 @@ std::optional<Geometry> read_geometry(Section& section, const std::filesystem::p
       .sensor = sensor};
   const std::optional<double> distance = section.number("distance_mm", 1, 1e6);
   const std::optional<double> wavelength = section.number("wavelength_angstrom", 0.01, 1000);
+  geometry.polarisation = section.number("polarisation", -1, 1);
   const std::optional<std::size_t> orientation = section.choice("orientation", {"euxfel", "psi"});
   const std::optional<std::filesystem::path> file = section.path("file");
   std::vector<Section> places = section.tables("modules");

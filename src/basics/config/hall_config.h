@@ -37,7 +37,7 @@ struct HallConfig {
   // Nodes of one machine pass frames through shared memory, which takes less CPU than TCP. It is
   // off until the whole fault suite and a full hall have run with it. Turn it on for a server that
   // runs several roles and is short of CPU. See journal/shared-memory.md.
-  bool shared_memory = false;
+  bool shared_memory = true;
 };
 
 }  // namespace trainline

@@ -11,6 +11,7 @@
 #include "client/constants/constants_import.h"
 #include "client/fetch/fetch.h"
 #include "client/nodes/membership.h"
+#include "client/runs/binning_choice.h"
 #include "client/runs/copy_wait.h"
 #include "client/runs/export_control.h"
 #include "client/runs/label_control.h"
@@ -129,12 +130,16 @@ void require_sense(const RunRequest& request, const Shape& shape) {
   }
   if (const std::optional<double> share = request.also_keep) {
     if (request.keep == Keep::all)
-      refuse("only a run that keeps spots or hits can also keep a share");
+      refuse("a run that keeps all frames cannot also keep a share");
     if (!(*share == 0 || (*share >= 0.0001 && *share <= 100))) {
       refuse("the share to also keep must be 0, or from 0.0001 to 100 percent");
     }
   }
+  if (request.keep == Keep::none && !request.integration) {
+    refuse("a run that keeps no frames must integrate, or it would store nothing");
+  }
   if (!request.dark) return;
+  if (request.integration) refuse("a dark run has no photons to integrate");
   if (request.processing.value_or(Processing::raw) != Processing::raw) {
     refuse("a dark run is stored raw, because the offsets are computed from it");
   }
@@ -231,11 +236,6 @@ void require_operator(const Config& config) {
 Run Client::start_run(const RunRequest& request) const {
   require_sense(request, config_.detector.shape);
   const Config present = present_config(config_);
-  if (request.processing == Processing::photons || request.keep != Keep::all) {
-    require_same_processing(present);
-  }
-  Call call(config_, watcher_);
-  Session& session = call.session;
   const double also_keep = request.also_keep.value_or(request.keep == Keep::spots ? 1 : 0);
   StartRequest start{.trains = request.trains,
                      .dark = request.dark,
@@ -249,7 +249,11 @@ Run Client::start_run(const RunRequest& request) const {
                      .audited_per_million = per_million_of(also_keep),
                      .may_queue = request.may_queue,
                      .first_train = request.first_train};
+  if (request.integration) start.integration = choose_binning(present, *request.integration);
+  if (start.goes_by_photons()) require_same_processing(present);
   choose_sources(present, request, start);
+  Call call(config_, watcher_);
+  Session& session = call.session;
   RunId started{};
   call.perform_for_good({session.sync(kChangePatience), await_constants_step(session, start),
                          start_step(session, start, started)});

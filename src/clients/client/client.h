@@ -18,6 +18,13 @@ namespace trainline {
 struct ImportRequest;
 struct SourceLedger;
 
+// What it leaves out follows from the detector and the geometry.
+struct IntegrationRequest {
+  std::optional<double> q_min;
+  std::optional<double> q_max;
+  std::optional<std::uint32_t> bins;
+};
+
 struct RunRequest {
   std::optional<std::uint64_t> trains;  // Nothing: until the run is stopped.
   bool dark = false;
@@ -31,6 +38,7 @@ struct RunRequest {
   std::optional<std::vector<std::string>> sources;  // Nothing: all that are configured.
   bool may_queue = false;  // While other runs have triggers to come, it begins right after them.
   std::optional<TrainId> first_train;  // For a detector that sends series. Nothing: by the clock.
+  std::optional<IntegrationRequest> integration;
 };
 
 // What it leaves out stays as it is.

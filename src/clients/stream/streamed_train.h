@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/binning.h"
 #include "base/bytes.h"
 #include "base/shape.h"
 #include "base/time.h"
@@ -36,6 +37,9 @@ struct StreamedTrain {
   ModuleSet missing;
   Readings values;            // Each series has one step.
   std::uint64_t skipped = 0;  // By the group, since it took the train before.
+  // If its run integrates: I(q) as (frames, bins), of all frames, whether selected or kept or not.
+  std::optional<Binning> binning;
+  std::vector<float> curves;
 };
 
 }  // namespace trainline

@@ -5,6 +5,7 @@
 
 #include "catalog/pulse_plan.h"
 #include "processing/reading/train_decoder.h"
+#include "processing/spots/frame_notes.h"
 
 namespace trainline {
 
@@ -37,11 +38,19 @@ void TrainRenderer::render(const std::vector<Bytes>& pieces, const FrameSelectio
     }
   });
   std::map<unsigned, std::optional<PieceIndex>> indexes;  // By module.
+  std::map<unsigned, std::map<std::uint32_t, std::vector<float>>> curves;  // And by offset.
   for (Order& order : orders) {
     const unsigned any = (ModuleSet::first(pieces.size()) - order.train.missing).members().at(0);
     std::optional<PieceIndex>& index = indexes[any];
     if (!index) index = read_piece_index(pieces[any].span(), pieces[any].size());
     if (!index) throw DamagedPiece(any);
+    if (settings_.integration) {
+      if (!curves.contains(any)) curves[any] = read_curves(pieces[any]);
+      order.train.binning = settings_.integration;
+      order.train.curves = std::move(curves[any][order.offset]);
+      order.train.curves.resize(settings_.curve_bytes() / sizeof(float),
+                                std::numeric_limits<float>::quiet_NaN());
+    }
     for (const Chunk& chunk :
          std::ranges::equal_range(index->chunks, order.offset, {}, &Chunk::train)) {
       if (selection.only_hits && !std::ranges::binary_search(order.hits.value(), chunk.position))

@@ -55,6 +55,18 @@ std::vector<hsize_t> extent_of(hid_t dataset) {
   return extent;
 }
 
+Row row_of(hid_t dataset, hsize_t index) {
+  std::vector<hsize_t> count = extent_of(dataset);
+  std::vector<hsize_t> start(count.size());
+  start.at(0) = index;
+  count.at(0) = 1;
+  Row row{Handle(H5Dget_space(dataset)),
+          Handle(H5Screate_simple(static_cast<int>(count.size()), count.data(), nullptr))};
+  checked(H5Sselect_hyperslab(row.in_file, H5S_SELECT_SET, start.data(), nullptr, count.data(), nullptr));
+  row.size = checked(H5Sget_simple_extent_npoints(row.in_memory));
+  return row;
+}
+
 std::vector<std::string> read_texts(hid_t file, const std::string& path) {
   const Handle dataset(H5Dopen2(file, path.c_str(), H5P_DEFAULT));
   const Handle type(H5Dget_type(dataset));

@@ -70,6 +70,20 @@ std::vector<T> read_all(hid_t file, const std::string& path) {
   checked(H5Dread(dataset, hdf5::type_of<T>(), H5S_ALL, H5S_ALL, H5P_DEFAULT, values.data()));
   return values;
 }
+// All that a dataset has at one index of its first axis, there and in memory.
+struct Row {
+  Handle in_file;
+  Handle in_memory;
+  hsize_t size = 0;
+};
+Row row_of(hid_t dataset, hsize_t index);
+template <class T>
+std::vector<T> read_row(hid_t dataset, hsize_t index) {
+  const Row row = row_of(dataset, index);
+  std::vector<T> values(row.size);
+  checked(H5Dread(dataset, type_of<T>(), row.in_memory, row.in_file, H5P_DEFAULT, values.data()));
+  return values;
+}
 // Those that write_texts wrote.
 std::vector<std::string> read_texts(hid_t file, const std::string& path);
 // All but the last part of the path must exist.

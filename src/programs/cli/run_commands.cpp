@@ -201,6 +201,32 @@ void add_labels(CLI::App& command, SomeLabels& labels, const std::string& lead,
       ->type_name("KEY=VALUE");
 }
 
+void add_integration(CLI::App& command, std::optional<IntegrationRequest>& request) {
+  const auto wanted = [&request]() -> auto& { return request ? *request : request.emplace(); };
+  CLI::Option* flag = command.add_flag_callback(
+      "--integrate", [wanted] { wanted(); }, "Store each frame's I(q). It needs a [geometry]");
+  const auto add_edge = [&](const char* name, auto edge, const char* help) {
+    command
+        .add_option_function<double>(
+            name, [wanted, edge](double q) { wanted().*edge = q; }, help)
+        ->type_name("Q")
+        ->needs(flag);
+  };
+  add_edge("--q-min", &IntegrationRequest::q_min,
+           "Where the bins begin, in 1/Å (default: at the innermost pixel)");
+  add_edge("--q-max", &IntegrationRequest::q_max,
+           "Where the bins end, in 1/Å (default: at the outermost pixel)");
+  command
+      .add_option_function<std::string>(
+          "--q-bins",
+          [wanted](const std::string& text) {
+            wanted().bins = parse_number("--q-bins", text, 1, Binning::kMostBins);
+          },
+          "How many bins I(q) has (default: 400)")
+      ->type_name("N")
+      ->needs(flag);
+}
+
 void add_start(Commands& commands) {
   const auto options = std::make_shared<StartOptions>();
   CLI::App& command = add_client_command(
@@ -228,7 +254,8 @@ void add_start(Commands& commands) {
              {Processing::raw, Processing::offset, Processing::photons}, processing_name,
              request.processing);
   add_choice(command, "--keep", "Which frames to store (default: all)",
-             {Keep::all, Keep::hits, Keep::spots}, keep_name, request.keep);
+             {Keep::all, Keep::hits, Keep::spots, Keep::none}, keep_name, request.keep);
+  add_integration(command, request.integration);
   command
       .add_option("--also-keep", request.also_keep,
                   "Keep this share of all frames, whatever they hold (default: 1 with spots)")

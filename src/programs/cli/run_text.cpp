@@ -48,6 +48,8 @@ std::string processing_text(const RunSettings& settings) {
   }
   if (settings.keep == Keep::hits) text += ", hits only";
   if (settings.keep == Keep::spots) text += ", frames with spots";
+  if (settings.integration) text += fmt::format(", I(q) in {} bins", settings.integration->bins);
+  if (settings.keep == Keep::none) text += ", no frames";
   if (settings.audited_per_million != 0) {
     text += fmt::format(", and {:g}% of all", settings.audited_percent());
   }
@@ -192,7 +194,7 @@ std::vector<std::string> warnings(const RunSummary& summary) {
   if (const std::uint64_t partial = run.tally.partial; partial != 0 && run.harvest.frames != 0) {
     lines.push_back(fmt::format(
         "The hits and intensities of {} are of fewer modules.{}", count_text(partial, "train"),
-        run.settings.keep != Keep::all ? " Every frame that might be a hit was kept." : ""));
+        run.settings.judges_frames() ? " Every frame that might be a hit was kept." : ""));
   }
   if (!summary.why_gains_misfit.empty()) {
     lines.push_back(

@@ -7,6 +7,7 @@
 #include "catalog/run_folder_name.h"
 #include "client/error.h"
 #include "files/hdf5.h"
+#include "files/reading/curve_reader.h"
 #include "files/reading/fetched_scan.h"
 #include "files/reading/run_reader.h"
 #include "files/reading/source_reader.h"
@@ -111,6 +112,12 @@ void bind_reader(py::module_& module) {
       .def_readonly("cells", &RunReader::Train::cells)
       .def_readonly("is_described", &RunReader::Train::is_described)
       .def_property_readonly("missing_modules", missing_modules);
+  py::class_<CurveReader>(module, "CurveReader")
+      .def("q", &CurveReader::q)
+      .def("read", [](const CurveReader& reader, std::uint64_t train) {
+        const std::vector<float> values = unlocked([&] { return reader.read(TrainId{train}); });
+        return py::bytes(reinterpret_cast<const char*>(values.data()), sizeof(float) * values.size());
+      });
   py::class_<RunReader>(module, "RunReader")
       .def(py::init([](const std::filesystem::path& folder) {
         return unlocked([&] { return std::make_unique<RunReader>(folder); });
@@ -128,6 +135,11 @@ void bind_reader(py::module_& module) {
              return py::make_tuple(manifest ? raw(manifest->uid) : 0,
                                    manifest ? std::optional(manifest->complete) : std::nullopt,
                                    reader.index().gaps);
+           })
+      .def("open_curves",
+           [](const RunReader& reader) {
+             const ReadingIndex& index = reader.index();
+             return unlocked([&] { return CurveReader(index.folder, index.run, reader.processing()); });
            })
       .def("locate",
            [](RunReader& reader, std::uint64_t train, const std::vector<unsigned>& modules,

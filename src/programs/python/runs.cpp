@@ -34,7 +34,8 @@ RunSummary start(const Config& config, std::optional<std::uint64_t> trains, bool
                  const SomeLabels& labels, std::vector<std::uint16_t> pulses,
                  std::vector<std::uint16_t> cells, std::optional<double> also_keep,
                  std::optional<std::vector<std::string>> sources, bool queue,
-                 std::optional<std::uint64_t> first_train) {
+                 std::optional<std::uint64_t> first_train, bool integrate,
+                 std::optional<std::pair<double, double>> q_range, std::optional<std::uint32_t> q_bins) {
   RunRequest request{.trains = trains,
                      .dark = dark,
                      .keep = keep_named(keep),
@@ -43,6 +44,8 @@ RunSummary start(const Config& config, std::optional<std::uint64_t> trains, bool
                      .also_keep = also_keep,
                      .sources = std::move(sources),
                      .may_queue = queue};
+  if (integrate) request.integration = {.bins = q_bins};
+  if (integrate && q_range) request.integration = {q_range->first, q_range->second, q_bins};
   if (first_train) request.first_train = TrainId{*first_train};
   if (processing) request.processing = processing_named(*processing);
   return {.run = interruptible(config).start_run(request)};

@@ -26,10 +26,11 @@ py::object next(TrainStream& stream, double timeout) {
   }();
   if (!train) return py::none();
   const Shape& shape = train->shape;
+  const std::vector<double> q = train->binning ? train->binning->middles() : std::vector<double>{};
   return py::make_tuple(
       raw(train->key.train), raw(train->key.run), to_seconds(train->triggered), train->pixels,
       py::make_tuple(shape.frames, shape.modules, shape.rows, shape.cols), train->positions,
-      train->pulses, train->missing.members(), values_of(train->values), train->skipped);
+      train->pulses, train->missing.members(), values_of(train->values), train->skipped, py::bytearray(reinterpret_cast<const char*>(train->curves.data()), sizeof(float) * train->curves.size()), q);
 }
 
 }  // namespace

@@ -75,7 +75,7 @@ std::uint64_t Admission::memory_for(const Run& run, TrainKey block) const {
   const unsigned groups = failure_groups(rule, storage_.linked()).size();
   const unsigned rows =
       std::max(parity_rows(rule, groups), parity_rows(rule, std::max(3U, groups) - 1));
-  unsigned copies = run.settings.keep == Keep::all ? 0 : modules;
+  unsigned copies = run.settings.keep == Keep::all ? (run.settings.integration ? 1 : 0) : modules;
   if (run.settings.keeps_originals()) {
     copies += (2 * modules + rows) * run.settings.audited_per_million / kMillion;
   }

@@ -125,7 +125,8 @@ std::shared_ptr<const Findings> Analyst::conclude(Assembly& assembly, ModuleSet 
   }
   train->spots = assembly.spots(present);
   auto findings = std::make_shared<Findings>(Findings{.pending = true});
-  if (train->live.keep != Keep::all) findings->decided = assembly.decide(train->live);
+  if (train->recipe->settings.reworks_pieces()) findings->decided = assembly.decide(train->live);
+  assembly.integrate(present);
   // All that is known without constants.
   if (TrainResult counts = assembly.clipped(present); counts.clipped != 0) {
     findings->result = std::move(counts);

@@ -245,9 +245,26 @@ std::vector<Spot> Assembly::spots(ModuleSet present) const {
 }
 
 FrameResults Assembly::decide(const LiveTrain& live) const {
+  if (live.keep == Keep::all) return {.reasons = std::vector(frames_, FrameReason::unknown)};
   if (live.result) return live.result->by_frame;
   return {.spots = std::vector<std::uint16_t>(recipe_->seeks_spots() ? frames_ : 0, kUnsearched),
           .reasons = std::vector(frames_, FrameReason::tuning_in_doubt)};
+}
+
+void Assembly::integrate(ModuleSet present) {
+  const std::optional<Binning>& binning = recipe_->settings.integration;
+  if (!binning || present.empty()) return;
+  const std::vector<unsigned> modules = present.members();
+  std::vector<float>& curves = curves_[modules.front()];
+  curves.resize(std::size_t{frames_} * binning->bins);
+  std::vector<const ModuleCurve*> parts;
+  for (std::size_t at = 0; at < frames_; ++at) {
+    parts.clear();
+    for (const unsigned module : modules) {
+      if (const auto& curve = frames_of(module)[at].curve) parts.push_back(&*curve);
+    }
+    join_curves(parts, std::span(curves).subspan(at * binning->bins, binning->bins));
+  }
 }
 
 std::pair<ModulePiece, std::string> Assembly::take_chosen(unsigned module,
@@ -261,7 +278,8 @@ std::pair<ModulePiece, std::string> Assembly::take_chosen(unsigned module,
   const ModuleSet searched = is_searched ? ModuleSet::only(module) : ModuleSet{};
   ModulePiece& piece = pieces_[module];
   std::string annex =
-      annex_for(recipe_->settings, recipe_->tuning, decided, spots(searched), piece.summary);
+      annex_for(recipe_->settings, recipe_->tuning, decided, spots(searched), piece.summary,
+ std::move(curves_[module]));
   piece.keep_only(positions);
   return {std::move(piece), std::move(annex)};
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -80,6 +81,8 @@ class Assembly {
   [[nodiscard]] std::vector<Spot> spots(ModuleSet present) const;
   // Which frames are kept, if the run chooses. `live` is what `measure` gave.
   [[nodiscard]] FrameResults decide(const LiveTrain& live) const;
+  // If the run does. The curves go into the annex of the first of these modules.
+  void integrate(ModuleSet present);
   // Gives up the module's frames that were not called blank, and the annex that goes with them.
   [[nodiscard]] std::pair<ModulePiece, std::string> take_chosen(unsigned module,
                                                                 const FrameResults& decided);
@@ -101,6 +104,7 @@ class Assembly {
   bool has_constants_;
   bool is_in_doubt_ = false;
   std::vector<ModulePiece> pieces_;  // By module.
+  std::map<unsigned, std::vector<float>> curves_;  // By the one module that stores them.
 };
 
 }  // namespace trainline

@@ -49,7 +49,7 @@ Attempt::Attempt(const Context& context, const Run& run, TrainKey train, bool is
       id_(attempt_with(run.tuning_at(train.train), context.delivery.host.random())),
       shape_(run.settings.shape),
       is_copy_(is_copy),
-      keeps_all_(run.settings.keep == Keep::all),
+      keeps_all_(!run.settings.reworks_pieces()),
       started_(now()),
       early_(std::max<Duration>(
           run.settings.beat.trigger_of(run.last_of(train)) - context.delivery.host.wall(), 0ns)),
@@ -207,13 +207,14 @@ void Attempt::advance_processing() {
   check(!whole_.empty(), "a train that is stored has a module");
   phase_ = Phase::storing;
   const Run* run = context_.catalog.find(train_.run);
-  const bool doubts_all = !keeps_all_ && (disowned_ || !context_.hears_the_catalog());
+  const bool judges = assembly_->train(0).recipe()->settings.judges_frames();
+  const bool doubts_all = judges && (disowned_ || !context_.hears_the_catalog());
   findings_.resize(trains());
   for (std::uint32_t offset = 0; offset < trains(); ++offset) {
     if ((whole_ & steps_.at(offset).modules).empty()) continue;
     Assembly& train = assembly_->train(offset);
     // A tuning that came too late to cut the block begins inside it.
-    if (doubts_all || (!keeps_all_ && offset != 0 && run != nullptr &&
+    if (doubts_all || (judges && offset != 0 && run != nullptr &&
                        !was_made_with(id_, run->tuning_at(train_.train + offset * step_)))) {
       train.doubt_tuning();
     }

@@ -21,7 +21,9 @@ std::vector<FrameReason> choose_frames(const RunSettings& settings, const LiveTr
   }
   const FrameReason unjudged = live.modules.size() < pieces.size() ? module_missing : no_constants;
   const auto reason_of = [&](unsigned at) {
-    if (settings.keep == Keep::spots) {
+    if (settings.keep == Keep::none) {
+      if (unseen[at] > pieces.size() - live.modules.size()) return no_constants;
+    } else if (settings.keep == Keep::spots) {
       if (result.by_frame.spots[at] >= live.tuning.spots.min_spots) return hit;
       if (unseen[at] != 0) return unjudged;
       if (doubts[at] != unknown) return doubts[at];
@@ -39,8 +41,10 @@ std::vector<FrameReason> choose_frames(const RunSettings& settings, const LiveTr
 
 std::string annex_for(const RunSettings& settings, const Tuning& tuning,
                       const FrameResults& decided, std::vector<Spot> spots,
-                      const TrainSummary& summary) {
-  if (!settings.has_frame_notes()) return {};
+                      const TrainSummary& summary, std::vector<float> curves) {
+  if (!settings.has_frame_notes()) {
+    return curves.empty() ? "" : make_annex({.curves = std::move(curves)}, {});
+  }
   std::vector<std::uint16_t> audited;
   std::vector<std::span<const std::byte>> originals;
   for (unsigned at = 0; at < summary.frames.size(); ++at) {
@@ -50,7 +54,7 @@ std::string annex_for(const RunSettings& settings, const Tuning& tuning,
       originals.push_back(std::as_bytes(std::span(summary.frames[at].original)));
     }
   }
-  return make_annex({tuning.revision, decided.reasons, decided.spots, std::move(spots), audited},
+  return make_annex({tuning.revision, decided.reasons, decided.spots, std::move(spots), audited, std::move(curves)},
                     originals.empty() ? Bytes{} : piece_of_arrays(originals));
 }
 

@@ -19,6 +19,6 @@ std::vector<FrameReason> choose_frames(const RunSettings& settings, const LiveTr
 // For the piece of one module, whose `spots` and `summary` these are. Empty if the run stores none.
 std::string annex_for(const RunSettings& settings, const Tuning& tuning,
                       const FrameResults& decided, std::vector<Spot> spots,
-                      const TrainSummary& summary);
+                      const TrainSummary& summary, std::vector<float> curves);
 
 }  // namespace trainline

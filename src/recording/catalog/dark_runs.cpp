@@ -295,11 +295,11 @@ const Run* pending_dark(const Catalog& catalog, const Shape& shape) {
 }
 
 const Run* dark_to_await(const Catalog& catalog, const Shape& shape, bool dark,
-                         std::optional<Processing> processing, Keep keep) {
+                         std::optional<Processing> processing, bool goes_by_photons) {
   const Run* pending = pending_dark(catalog, shape);
   if (pending == nullptr) return nullptr;
   const bool matters =
-      dark ? is_renewed_by_next_dark(*pending) : processing != Processing::raw || keep != Keep::all;
+      dark ? is_renewed_by_next_dark(*pending) : processing != Processing::raw || goes_by_photons;
   return matters ? pending : nullptr;
 }
 

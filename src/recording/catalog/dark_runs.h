@@ -35,7 +35,7 @@ const Run* pending_dark(const Catalog& catalog, const Shape& shape);
 
 // The pending dark run, if a run that is asked for in this way would apply or renew its constants.
 const Run* dark_to_await(const Catalog& catalog, const Shape& shape, bool dark,
-                         std::optional<Processing> processing, Keep keep);
+                         std::optional<Processing> processing, bool goes_by_photons);
 
 // Whether the next dark run renews this one's constants, and keeps what it cannot measure itself:
 // imported gains, and the pedestals of gain stages of which it has no frames.

@@ -10,7 +10,7 @@ namespace trainline {
 
 // As commands and files spell them.
 inline constexpr std::array<std::string_view, 3> kProcessings{"raw", "offset", "photons"};
-inline constexpr std::array<std::string_view, 3> kKeeps{"all", "hits", "spots"};
+inline constexpr std::array<std::string_view, 4> kKeeps{"all", "hits", "spots", "none"};
 
 constexpr std::string_view processing_name(Processing processing) {
   return kProcessings.at(raw(processing));

@@ -108,7 +108,7 @@ const Tuning& Run::tuning_of(const LedgerRow& row) const {
 
 const Tuning& Run::tuning_of(TrainId saved, AttemptId attempt) const {
   const Tuning& due = tuning_at(saved);
-  if (settings.keep == Keep::all) return due;
+  if (!settings.judges_frames()) return due;
   const auto used = std::ranges::find_if(tunings, [&](const Tuning& it) {
     return it.revision < due.revision && was_made_with(attempt, it);
   });
@@ -119,7 +119,7 @@ bool Run::is_in_tune(const Verdict& verdict) const {
   if (verdict.result || !verdict.results.empty()) {
     return was_made_with(verdict.attempt, tuning_at(verdict.train));
   }
-  return !verdict.saved() || settings.keep == Keep::all || verdict.train <= in_doubt_through ||
+  return !verdict.saved() || !settings.judges_frames() || verdict.train <= in_doubt_through ||
          was_made_with(verdict.attempt, tuning_of(verdict));
 }
 

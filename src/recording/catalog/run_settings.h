@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/beat.h"
+#include "base/binning.h"
 #include "base/geometry.h"
 #include "base/ids.h"
 #include "base/image_series.h"
@@ -58,6 +59,7 @@ struct RunSettings {
   // Of an armed run. It is set once, before any train is built, and so is a geometry if none was
   // given.
   std::optional<ImageSeries> series;
+  std::optional<Binning> integration;  // If each frame's I(q) is stored.
 
   // If so, only its verdicts have its trains' times, and `beat` is an estimate (trigger_time.h).
   [[nodiscard]] bool has_own_ids() const {
@@ -72,15 +74,24 @@ struct RunSettings {
   [[nodiscard]] std::uint32_t cells_per_file() const { return trains_per_file / cell_trains(); }
   [[nodiscard]] unsigned frames() const { return frames_of(shape, pulses); }
   [[nodiscard]] std::size_t fragment_bytes() const { return frames() * shape.frame_bytes(); }
+  // Of a train's I(q).
+  [[nodiscard]] std::size_t curve_bytes() const {
+    return integration ? sizeof(float) * frames() * integration->bins : 0;
+  }
   [[nodiscard]] bool subtracts_common_mode() const {
     return processing == Processing::photons && conversion.common_mode;
   }
+  // What it stores depends on photons that are counted as it records.
+  [[nodiscard]] bool goes_by_photons() const {
+    return processing == Processing::photons || keep != Keep::all || integration;
+  }
+  // Its thresholds decide which frames it keeps.
+  [[nodiscard]] bool judges_frames() const { return keep == Keep::hits || keep == Keep::spots; }
   // Whatever cannot be undone goes by the whole correction. Other runs save the time that common
   // mode takes (journal/results-that-are-unknown.md).
   [[nodiscard]] Conversion applied_conversion() const {
-    const bool is_lossy = processing == Processing::photons || keep != Keep::all;
     Conversion applied = conversion;
-    applied.common_mode = conversion.common_mode && is_lossy;
+    applied.common_mode = conversion.common_mode && goes_by_photons();
     return applied;
   }
   [[nodiscard]] bool audits(TrainId train, unsigned position) const {
@@ -95,9 +106,11 @@ struct RunSettings {
   [[nodiscard]] bool has_frame_notes() const {
     return keep == Keep::spots || audited_per_million != 0;
   }
+  // Builders make its pieces anew, so none can be passed on while it comes in.
+  [[nodiscard]] bool reworks_pieces() const { return keep != Keep::all || integration; }
   [[nodiscard]] bool needs_constants() const {
     return shape.takes_constants() &&
-           (processing != Processing::raw || keep != Keep::all || (!dark && dark_run != RunId{}));
+           (processing != Processing::raw || goes_by_photons() || (!dark && dark_run != RunId{}));
   }
 };
 

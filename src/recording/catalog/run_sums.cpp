@@ -38,7 +38,7 @@ void count(Harvest& harvest, const TrainResult& result) {
 }
 
 bool is_filtered_by_older_tuning(const Run& run, const Verdict& verdict, std::uint32_t offset) {
-  if (run.settings.keep == Keep::all) return false;
+  if (!run.settings.judges_frames()) return false;
   const TrainId train = verdict.train + offset * run.step();
   return run.tuning_of(train, verdict.attempt).revision != run.tuning_at(train).revision &&
          verdict.at(offset).frames < run.settings.frames();

@@ -1,6 +1,6 @@
-"""With `hall.shared_memory`, a kill or pause of either end of a link costs what it does over TCP.
+"""A kill or pause of either end of a link costs the same through shared memory as over TCP.
 
-`--profile small-shared` runs all other tests in that way too.
+`--profile small-tcp` runs all other tests over TCP.
 """
 
 import expect
@@ -14,9 +14,12 @@ from trainline_check.rig.waiting import sleep_until
 SIZES = {"modules": 2, "frames": 20, "rows": 256, "cols": 256, "builders": 3, "storage": 3}
 
 
-def shared_hall(rig, **options):
+on_both_transports = pytest.mark.parametrize("shares", [True, False], ids=["shared", "tcp"])
+
+
+def shared_hall(rig, shares=True, **options):
     need_privileges()  # Some systems let only root read another process's memory.
-    return rig.start(rig.spec(noise=True, hall_keys={"shared_memory": True}, **SIZES), **options)
+    return rig.start(rig.spec(noise=True, hall_keys={"shared_memory": shares}, **SIZES), **options)
 
 
 def shared_bytes(hall, role):
@@ -34,9 +37,10 @@ def test_frames_go_through_shared_memory_only_within_a_host(rig):
     assert min(storage.values()) > 0.4 * recorded
 
 
+@on_both_transports
 @pytest.mark.parametrize("fault", ["kill", "pause"])
-def test_a_builder_and_then_a_storage_node_fail_and_no_train_is_lost(rig, fault):
-    hall = shared_hall(rig)
+def test_a_builder_and_then_a_storage_node_fail_and_no_train_is_lost(rig, fault, shares):
+    hall = shared_hall(rig, shares)
     run = hall.record(seconds=8)
     for train, choose in ((5, faults.working_builder), (40, lambda _: "storage-1")):
         run.await_trigger(run.first + train, plus_s=0.01)
@@ -49,8 +53,9 @@ def test_a_builder_and_then_a_storage_node_fail_and_no_train_is_lost(rig, fault)
     expect.survives(hall, run)
 
 
-def test_a_front_end_pauses_and_dies_while_it_sends_and_that_costs_only_its_module(rig):
-    hall = shared_hall(rig)
+@on_both_transports
+def test_a_front_end_pauses_and_dies_while_it_sends_and_that_costs_only_its_module(rig, shares):
+    hall = shared_hall(rig, shares)
     run = hall.record(seconds=5)
     run.await_trigger(run.first + 5, plus_s=0.005)
     faults.pause(hall, 1, "frontend-1")

@@ -68,7 +68,7 @@ Session::Step await_constants_step(Session& session, const StartRequest& request
   return [&session, request, awaited = std::optional<RunId>(),
           until = session.host().now() + kLongestWaitForConstants]() mutable {
     const Run* dark = dark_to_await(session.catalog(), session.config().detector.shape,
-                                    request.dark, request.processing, request.keep);
+                                    request.dark, request.processing, request.goes_by_photons());
     const bool waits = dark != nullptr && session.host().now() < until &&
                        session.cut_off_for() < kLongestOutage &&
                        state_of(*dark, session.host().wall()) != RunState::recording;

@@ -167,7 +167,7 @@ class Retuning {
     drafted_at_ = beat.train_at(now);
     horizon_ = tuning_horizon(beat, drafted_at_);
     const bool is_filtering = std::ranges::any_of(catalog.open_runs(), [&](RunId run) {
-      return catalog.find(run)->settings.keep != Keep::all;
+      return catalog.find(run)->settings.judges_frames();
     });
     const TrainId passed = is_filtering ? beat.train_at(now + kSafeNotice) : drafted_at_;
     const TrainId earliest = beat.train_from(

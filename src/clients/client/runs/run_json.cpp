@@ -47,6 +47,10 @@ Json run_json(const Run& run, std::span<const Run> tracks) {
       {"processing", processing_name(settings.processing)},
       {"keep", keep_name(settings.keep)},
       {"also_keep", settings.audited_percent()},
+      {"integration", settings.integration ? Json{{"q_min", settings.integration->q_min},
+                                                  {"q_max", settings.integration->q_max},
+                                                  {"bins", settings.integration->bins}}
+                                           : Json()},
       {"frames_per_train", settings.frames()},
       {"pulses", listed(&Pulse::id)},
       {"cells", listed(&Pulse::cell)},

@@ -13,7 +13,7 @@ export function catalogStaleness() {
 }
 
 export const modeOf = (run) =>
-  run.dark ? "dark" : run.processing + ({ hits: ", hits only", spots: ", spots" }[run.keep] ?? "") + (run.pulses ? `, ${run.frames_per_train} pulses` : "");
+  run.dark ? "dark" : run.processing + ({ hits: ", hits only", spots: ", spots", none: ", no frames" }[run.keep] ?? "") + (run.integration ? ", I(q)" : "") + (run.pulses ? `, ${run.frames_per_train} pulses` : "");
 
 export const sourceGapsOf = (run) =>
   Object.entries(run.missing_sources).map(([source, trains]) => `${count(trains)} trains lack ${source}`).join(", ");

@@ -96,6 +96,7 @@ void FrameMarks::add(const Piece& piece, std::span<const PieceStretch> stretches
           throw std::runtime_error("a piece has no valid notes on its frames");
         }
         annexes_[train] = std::move(annexes.at(offset));
+        annexes_[train].notes.curves = std::vector<float>();  // They go to the run's table.
       }
       if (!stored_.takes_constants()) continue;
       trains_[train] =

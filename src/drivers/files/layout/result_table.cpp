@@ -151,7 +151,7 @@ void write_regions(hid_t group, const Run& run, const LedgerRows& rows, Slab sla
 // After an outage, hits may have been chosen by a tuning that the catalog has lost.
 Tuning stated_tuning(const Run& run, const LedgerRow& entry) {
   const Tuning& known = run.tuning_of(entry);
-  const bool is_forgotten = entry.saved() && run.settings.keep != Keep::all &&
+  const bool is_forgotten = entry.saved() && run.settings.judges_frames() &&
                             entry.train <= run.in_doubt_through &&
                             !was_made_with(entry.attempt, known);
   if (!is_forgotten) return known;

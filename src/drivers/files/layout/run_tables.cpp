@@ -351,7 +351,7 @@ fs::path export_readings(const fs::path& folder, const Run& run,
 
 fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerSpill& ledger,
                        std::uint32_t sequence, TableForm& form,
-                       const std::vector<ListedStep>& steps) {
+                       const std::vector<ListedStep>& steps, const CurveTable& curves) {
   std::vector<ExdfSource> sources{{"INSTRUMENT", kLedgerSource}, {"INSTRUMENT", kResultsSource}};
   if (const auto& source = run.settings.source) {
     sources = {{"INSTRUMENT", fmt::format("HLS_DAQ/LEDGER_OF/{}/ledger", source->name)}};
@@ -371,6 +371,7 @@ fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerSpill
     }
     write_results(create_group(file, std::string("INSTRUMENT/") + kResultsSource), run, rows, slab,
                   form);
+    if (are_last && run.settings.integration) curves.write(file, run);
   };
   return write_table(folder / ledger_file_name({run.id, sequence}, run.settings.processing), run,
                      sequence, ledger, sources, write_rows);

@@ -6,6 +6,7 @@
 
 #include "catalog/run.h"
 #include "files/layout/array_spill.h"
+#include "files/layout/curve_table.h"
 #include "files/layout/ledger_spill.h"
 #include "files/layout/table_form.h"
 
@@ -30,7 +31,8 @@ std::filesystem::path export_readings(const std::filesystem::path& folder, const
 // `ledger` has a row for each of those trains.
 std::filesystem::path export_ledger(const std::filesystem::path& folder, const Run& run,
                                     const LedgerSpill& ledger, std::uint32_t sequence,
-                                    TableForm& form, const std::vector<ListedStep>& steps = {});
+                                    TableForm& form, const std::vector<ListedStep>& steps = {},
+ const CurveTable& curves = {});
 
 // Writes folder/calibration/pixels.h5, from each module's constants.
 std::filesystem::path export_pixel_maps(const std::filesystem::path& folder,

@@ -1,6 +1,7 @@
 #include "files/reading/fetched_scan.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <stdexcept>
 #include <utility>
@@ -12,29 +13,27 @@
 #include "files/layout/step_table.h"
 
 namespace trainline {
-namespace {
 
 namespace fs = std::filesystem;
 
-// In the order of their trains.
 std::vector<fs::path> ledger_files(const fs::path& folder, RunId run, Processing processing) {
   const std::optional<Manifest> manifest = read_manifest(folder);
   if (!manifest) return {folder / ledger_file_name({run, 0}, processing)};
   std::vector<fs::path> files;
   for (const Manifest::Batch* batch : manifest->all(Manifest::Batch::Kind::tables)) {
-    const std::string name = ledger_file_name({run, batch->sequence}, processing);
+    // A folder without frames does not know its run's processing.
+    const std::array names{ledger_file_name({run, batch->sequence}, Processing::raw),
+                           ledger_file_name({run, batch->sequence}, Processing::offset)};
     for (const FileSum& sum : batch->files.value_or(std::vector<FileSum>{})) {
-      if (sum.name != name) continue;
+      if (std::ranges::count(names, sum.name) == 0) continue;
       if (find_change(folder, sum)) {
-        throw std::runtime_error((folder / name).string() + " is not intact; fetch again");
+        throw std::runtime_error((folder / sum.name).string() + " is not intact; fetch again");
       }
-      files.push_back(folder / name);
+      files.push_back(folder / sum.name);
     }
   }
   return files;
 }
-
-}  // namespace
 
 FetchedScan read_scan(const fs::path& folder, RunId run, Processing processing) {
   FetchedScan scan;

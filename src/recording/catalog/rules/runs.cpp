@@ -40,7 +40,8 @@ bool is_usable(const RunSettings& settings) {
          settings.shape.modules <= ModuleSet::kCapacity && settings.storage > 0 &&
          settings.storage <= StorageSet::kCapacity && settings.processing <= Processing::photons &&
          settings.ledger_format >= kOldestCatalogFormat &&
-         settings.ledger_format <= kCatalogFormat && settings.keep <= Keep::spots &&
+         settings.ledger_format <= kCatalogFormat && settings.keep <= (settings.integration ? Keep::none : Keep::spots) &&
+         (!settings.integration || (settings.geometry && settings.integration->fits(settings.shape))) &&
          settings.audited_per_million <= (settings.keep == Keep::all ? 0 : kMillion) &&
          settings.conversion.adu_per_photon >= 1 &&
          settings.shape.gain_stages <= GainStages::agipd &&
@@ -73,7 +74,7 @@ bool Catalog::execute(const StartRun& command) {
   }
   if (settings.dark && command.checks_renewal &&
       (settings.dark_run != dark_to_renew(*this, settings.shape) ||
-       dark_to_await(*this, settings.shape, true, settings.processing, settings.keep) != nullptr)) {
+       dark_to_await(*this, settings.shape, true, settings.processing, false) != nullptr)) {
     return false;
   }
   if (settings.has_own_ids() && !command.is_queued) {

@@ -45,9 +45,12 @@ double measured_train_bytes(const Run& run) {
 double expected_train_bytes(const Catalog& catalog, const RunSettings& settings, const Run* run) {
   if (run != nullptr && saved_trains(*run) > 0) return measured_train_bytes(*run);
   constexpr std::array kCompression{kRawCompression, kCorrectedCompression, kPhotonsCompression};
+  const double kept = settings.keep == Keep::none ? settings.audited_percent() / 100
+                      : settings.judges_frames()  ? 1.0 / kFramesPerHit
+                                                  : 1;
   const double guess = static_cast<double>(settings.fragment_bytes()) * settings.shape.modules /
-                       kCompression.at(raw(settings.processing)) /
-                       (settings.keep != Keep::all ? kFramesPerHit : 1);
+                           kCompression.at(raw(settings.processing)) * kept +
+                       static_cast<double>(settings.curve_bytes());
   for (const Run& earlier : catalog.runs() | std::views::reverse | std::views::values) {
     const RunSettings& its = earlier.settings;
     if (saved_trains(earlier) > 0 && its.shape == settings.shape &&

@@ -171,6 +171,7 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
                        .labels = request.labels,
                        .protection = protection_for_new_runs(config, catalog)};
   settings.audited_per_million = request.audited_per_million;
+  settings.integration = request.integration;
   settings.tracks = static_cast<std::uint8_t>(request.sources.size());
   if (config.hall.block_trains > 1 && request.dark) {
     settings.trains_per_file = std::min(settings.trains_per_file, kMostTrainsPerFile);
@@ -208,6 +209,9 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
       (settings.geometry && settings.geometry->modules.size() != settings.shape.modules)) {
     return Objection{final,
                      "the hall was started with another [detector] than this configuration has"};
+  }
+  if (settings.integration && !settings.integration->fits(settings.shape)) {
+    return Objection{final, "the bins of I(q) do not fit the detector that the hall was started with"};
   }
   if (auto objection = misfit_of_detector(config.detector, request)) return objection;
   if (auto step = clocks_stepped_back(catalog, view)) return Objection{for_now, std::move(*step)};

@@ -21,7 +21,7 @@ std::string why_pixels_misfit(const Shape& shape, const StartRequest& request) {
                ? "a photon counter has no offsets; leave --processing out"
                : "";
   }
-  if (!request.dark && processing == Processing::raw && request.keep == Keep::all) return {};
+  if (!request.dark && processing == Processing::raw && !request.goes_by_photons()) return {};
   return fmt::format(
       "these {} pixels are stored as they come, with no dark run, processing or hits; if they are "
       "photons, set detector.counts_photons",

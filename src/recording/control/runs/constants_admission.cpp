@@ -20,7 +20,7 @@ std::string why_energy_is_unknown(const Run& dark, const RunSettings& settings) 
   if (!settings.geometry && gains_in_unit(dark, GainUnit::per_kev) != nullptr) {
     return "the gains are in ADU a keV; give geometry.wavelength_angstrom";
   }
-  if (settings.processing != Processing::photons && settings.keep == Keep::all) return {};
+  if (!settings.goes_by_photons()) return {};
   const std::string misfit = why_wavelength_misfits(dark, settings.geometry);
   return misfit.empty() ? misfit : misfit + "; import gains for this one, or in ADU a keV";
 }
@@ -120,7 +120,7 @@ std::optional<Objection> lack_of_constants(const Config& config, const Catalog& 
                                  adu, kMostAduPerPhoton)};
   }
   if (const Run* dark =
-          dark_to_await(catalog, settings.shape, request.dark, request.processing, request.keep)) {
+          dark_to_await(catalog, settings.shape, request.dark, request.processing, request.goes_by_photons())) {
     return Objection{passing,
                      fmt::format("the constants of dark run {0} are not ready; see `trainline run "
                                  "wait {0}`. To go on without them, choose an earlier dark run "

@@ -43,7 +43,7 @@ std::optional<Objection> lack_of_statements(const Config& config, const Catalog&
                                             const HallView& view, const RunSettings& settings) {
   const Keep keep = settings.audited_per_million == kMillion ? Keep::all : settings.keep;
   if (config.detector.source == DetectorConfig::Source::synthetic ||
-      (settings.processing != Processing::photons && keep == Keep::all)) {
+      (settings.processing != Processing::photons && keep == Keep::all && !settings.integration)) {
     return std::nullopt;
   }
   std::vector<std::string> steps;

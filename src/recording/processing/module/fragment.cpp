@@ -5,6 +5,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/binning.h"
 #include "base/crc.h"
 #include "base/fields.h"
 #include "base/tuning.h"
@@ -24,7 +25,8 @@ std::size_t EncodedTrain::size() const {
   constexpr std::size_t kForFrame = 24;
   std::size_t all = kForTrain + kForFrame * summary.frames.size();
   for (const FrameSummary& frame : summary.frames) {
-    all += frame.bytes + frame.original.size() + frame.spots.size() * sizeof(Spot);
+    all += frame.bytes + frame.original.size() + frame.spots.size() * sizeof(Spot) +
+           (frame.curve ? frame.curve->bytes() : 0);
   }
   return all;
 }
@@ -132,11 +134,11 @@ IncomingFragment::IncomingFragment(Label label, std::uint32_t summary_bytes,
   check(label_.frames > 0 && !label_.offsets.empty(), "a fragment has a frame");
 }
 
-// Every frame may have an original, and all its spots.
+// Every frame may have an original, all its spots, and a curve.
 std::size_t IncomingFragment::most_bytes(const Shape& shape, std::size_t trains) {
   constexpr std::size_t kForNumbers = 2 * sizeof(FrameSummary) + 8 * Tuning::kMostRegions;
   return trains *
-         (2 * (max_piece_bytes(shape) + max_annex_bytes(shape)) + shape.frames * kForNumbers);
+         (2 * (max_piece_bytes(shape) + max_annex_bytes(shape)) + shape.frames * (kForNumbers + 2 * sizeof(float) * Binning::most_bins(shape)));
 }
 
 // All pieces of as many trains get buffers of one size, so that any which is freed fits the next.

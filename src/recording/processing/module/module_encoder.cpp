@@ -91,6 +91,7 @@ struct ModuleEncoder::Tools {
   std::optional<PlainEncoder> plain;  // It then does all the work.
   std::optional<Corrector> corrector;
   std::optional<SpotSearch> spots;
+  std::optional<Integrator> integrator;
 };
 
 // One thread's work on some frames.
@@ -150,7 +151,7 @@ class ModuleEncoder::Job {
       check(frame.words.size() == recipe_.shape.frame_bytes(), "a frame is whole");
       const Pulse pulse = pulse_of(frame);
       raw_.push_back({frame.words, pulse.row, pulse.cell, frame.mode, frame.corrected});
-      if (stores_photons || tools_.spots) {
+      if (stores_photons || tools_.spots || tools_.integrator) {
         raw_.back().photons =
             room_in<std::uint16_t>(counts, frames.size() * pixels).subspan(i * pixels, pixels);
       }
@@ -196,7 +197,9 @@ class ModuleEncoder::Job {
     const std::optional<StageMaps>& maps = corrector.plan().stage_maps;
     summary.is_unmeasured = !corrector.fits(pulse.cell, frame.mode) ||
                             (maps && maps->is_mostly_blind(recipe_.shape, pulse.cell, frame.mode));
-    if (summary.is_unmeasured || !tools_.spots) return;
+    if (summary.is_unmeasured) return;
+    if (tools_.integrator) summary.curve = tools_.integrator->curve_of(counts);
+    if (!tools_.spots) return;
     list_spots(tools_.spots->find(frame.words, pulse, frame.mode, sums, counts), recipe_,
                frame.position, summary);
   }
@@ -290,6 +293,10 @@ const ModuleEncoder::Tools& ModuleEncoder::tools() const {
       const Corrector& corrector =
           tools->corrector.emplace(recipe_.shape, recipe_.module, constants_, recipe_.form,
                                    recipe_.conversion, recipe_.tuning);
+      if (is_calibrated_ && recipe_.integration) {
+        tools->integrator = integrator_for(*recipe_.integration, recipe_.shape, recipe_.module,
+                                           pixel_maps_in(recipe_.shape, constants_).mask);
+      }
       if (is_calibrated_ && recipe_.spots_on) {
         tools->spots.emplace(
             corrector, *recipe_.spots_on, recipe_.tuning.spots,

@@ -11,6 +11,7 @@
 #include "base/image_series.h"
 #include "base/tuning.h"
 #include "processing/module/fragment.h"
+#include "processing/scattering/module_integration.h"
 #include "processing/scattering/placed_module.h"
 
 namespace trainline {
@@ -31,6 +32,7 @@ struct ModuleRecipe {
   bool judges = true;  // Otherwise it measures nothing, and its form must be lossless.
   std::optional<PlacedModule> place;  // Only if the tuning limits the search by resolution.
   std::optional<ImageSeries> series;
+  std::optional<Integration> integration;
 
   // A checksum of all that decides the numbers in a summary. Only summaries that have the same may
   // be added up. It leaves out the thresholds for hits, which builders apply.

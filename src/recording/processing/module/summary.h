@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/shape.h"
 #include "base/spots.h"
+#include "processing/scattering/module_curve.h"
 
 namespace trainline {
 
@@ -33,6 +34,7 @@ struct FrameSummary {
 
   // A chunk of the frame as it was read out, if it is audited and its own chunk has lost bits.
   std::string original;
+  std::optional<ModuleCurve> curve;  // If the run integrates.
 
   bool operator==(const FrameSummary&) const = default;
 };

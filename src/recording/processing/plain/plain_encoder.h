@@ -23,11 +23,15 @@ class PlainEncoder {
 
  private:
   void judge(std::span<const std::byte> pixels, unsigned position, FrameSummary& summary) const;
+  [[nodiscard]] ModuleCurve integrate(std::span<const std::byte> pixels,
+                                      std::span<const std::uint16_t> counts,
+                                      const FrameSummary& summary) const;
 
   const ModuleRecipe& recipe_;
   PlainValues values_;
   std::vector<std::size_t> chip_edges_;  // These two are left out of the search for spots.
   std::optional<SearchMask> left_out_;
+  std::optional<Integrator> integrator_;
 };
 
 }  // namespace trainline

@@ -224,6 +224,20 @@ RadialSums sums_of(const Plan& plan, std::span<const Pixel> frame, SimdPath path
   return sums;
 }
 
+ModuleCurve curve_from(const auto& photons, const RadialSums& sums) {
+  const auto is_empty = [](std::uint32_t pixels) { return pixels == 0; };
+  const auto first = std::ranges::find_if_not(sums.pixels, is_empty);
+  const auto end = std::find_if_not(sums.pixels.rbegin(), std::reverse_iterator(first), is_empty);
+  ModuleCurve curve{static_cast<std::uint32_t>(first - sums.pixels.begin())};
+  curve.photons.resize(end.base() - first);
+  curve.weights.resize(curve.photons.size());
+  for (std::size_t at = 0, bin = curve.first_bin; at < curve.photons.size(); ++at, ++bin) {
+    curve.photons[at] = static_cast<float>(photons[bin]);
+    curve.weights[at] = is_empty(sums.pixels[bin]) ? 0 : static_cast<float>(sums.weight[bin]);
+  }
+  return curve;
+}
+
 }  // namespace
 
 RadialSums& RadialSums::operator+=(const RadialSums& other) {
@@ -278,6 +292,7 @@ Integrator::Integrator(const Shape& shape, const PlacedModule& place, const Binn
       plan.tiles.push_back(std::move(tile));
     }
   }
+  for (const std::size_t pixel : masked) plan.bins[pixel] = binning.bins;  // For floats.
   plan_ = std::make_shared<const Plan>(std::move(plan));
 }
 
@@ -287,6 +302,29 @@ RadialSums Integrator::integrate(std::span<const std::int16_t> frame, SimdPath p
 
 RadialSums Integrator::integrate(std::span<const std::uint16_t> frame, SimdPath path) const {
   return sums_of(*plan_, frame, path);
+}
+
+ModuleCurve Integrator::curve_of(std::span<const std::uint16_t> frame) const {
+  const RadialSums sums = integrate(frame);
+  return curve_from(sums.signal, sums);
+}
+
+ModuleCurve Integrator::curve_of(std::span<const float> frame) const {
+  const Plan& plan = *plan_;
+  check(frame.size() == plan.bins.size(), "a frame is whole");
+  RadialSums sums = plan.blank;
+  std::vector<double> photons(sums.signal.size());
+  for (std::size_t pixel = 0; pixel < frame.size(); ++pixel) {
+    const std::size_t bin = plan.bins[pixel];
+    if (bin == photons.size()) continue;
+    if (std::isnan(frame[pixel])) {
+      sums.weight[bin] -= plan.weights[pixel];
+      --sums.pixels[bin];
+    } else {
+      photons[bin] += frame[pixel];
+    }
+  }
+  return curve_from(photons, sums);
 }
 
 }  // namespace trainline

@@ -2,26 +2,16 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <span>
 #include <vector>
 
+#include "base/binning.h"
 #include "base/shape.h"
 #include "base/simd.h"
+#include "processing/scattering/module_curve.h"
 #include "processing/scattering/placed_module.h"
 
 namespace trainline {
-
-// Equal bins of q = 4π sin θ / λ, in 1/Å.
-struct Binning {
-  static constexpr std::uint32_t kMostBins = 16384;
-
-  double q_min = 0;
-  double q_max = 0;
-  std::uint32_t bins = 0;
-  // 1 if the beam is polarised along x, -1 along y, and 0 if not at all. None: no correction.
-  std::optional<double> polarisation;
-};
 
 // What some pixels add to a frame's I(q). The sums of its modules add up to the frame's.
 struct RadialSums {
@@ -54,6 +44,10 @@ class Integrator {
                                      SimdPath path = best_simd_path()) const;
   [[nodiscard]] RadialSums integrate(std::span<const std::uint16_t> frame,
                                      SimdPath path = best_simd_path()) const;
+
+  // Of photons, without kUnknownCount or NaN. Floats are summed one by one, which is slower.
+  [[nodiscard]] ModuleCurve curve_of(std::span<const std::uint16_t> frame) const;
+  [[nodiscard]] ModuleCurve curve_of(std::span<const float> frame) const;
 
  private:
   std::shared_ptr<const IntegrationPlan> plan_;

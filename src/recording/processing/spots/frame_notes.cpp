@@ -102,4 +102,16 @@ std::optional<Annex> read_annex(const Bytes& piece, const PieceIndex& index) {
   return read_annex_of_train(piece, index.annex_in(piece).text());
 }
 
+std::map<std::uint32_t, std::vector<float>> read_curves(const Bytes& piece) {
+  std::map<std::uint32_t, std::vector<float>> curves;
+  const std::optional<PieceIndex> index = read_piece_index(piece.span(), piece.size());
+  std::optional<std::map<std::uint32_t, Annex>> annexes =
+      index ? read_annexes(piece, *index) : std::nullopt;
+  if (!annexes) return curves;
+  for (auto& [offset, annex] : *annexes) {
+    if (!annex.notes.curves.empty()) curves[offset] = std::move(annex.notes.curves);
+  }
+  return curves;
+}
+
 }  // namespace trainline

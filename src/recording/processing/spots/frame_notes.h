@@ -19,6 +19,9 @@ struct FrameNotes {
   std::vector<std::uint16_t> counts;   // Likewise: the spots in all modules, if they were sought.
   std::vector<Spot> spots;             // In the order of their frames.
   std::vector<std::uint16_t> audited;  // Rising positions.
+  // The whole detector's I(q), as (frames, bins). Only the train's first module has it, of those
+  // that are in step.
+  std::vector<float> curves;
 };
 
 // So many of the spots in a module's frame are listed.
@@ -42,5 +45,8 @@ std::optional<std::map<std::uint32_t, Annex>> read_annexes(const Bytes& piece,
                                                            const PieceIndex& index);
 // That of a single train.
 std::optional<Annex> read_annex(const Bytes& piece, const PieceIndex& index);
+
+// FrameNotes::curves, by the offsets of the trains that have some.
+std::map<std::uint32_t, std::vector<float>> read_curves(const Bytes& piece);
 
 }  // namespace trainline

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/binning.h"
 #include "base/source_spec.h"
 #include "catalog/run.h"
 
@@ -27,6 +28,11 @@ struct StartRequest {
   std::vector<std::string> left_out;   // The names of that file's other sources.
   bool may_queue = false;              // Behind the runs that have triggers to come.
   std::optional<TrainId> first_train;  // Of an armed run.
+  std::optional<Binning> integration;
+
+  [[nodiscard]] bool goes_by_photons() const {
+    return processing == Processing::photons || keep != Keep::all || integration;
+  }
 };
 
 struct StopRequest {
