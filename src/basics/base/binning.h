@@ -28,7 +28,8 @@ struct Binning {
   }
   [[nodiscard]] std::vector<double> middles() const {
     std::vector<double> all(bins);
-    for (std::uint32_t bin = 0; bin < bins; ++bin) all[bin] = q_min + (q_max - q_min) * (bin + 0.5) / bins;
+    for (std::uint32_t bin = 0; bin < bins; ++bin)
+      all[bin] = q_min + (q_max - q_min) * (bin + 0.5) / bins;
     return all;
   }
   bool operator==(const Binning&) const = default;

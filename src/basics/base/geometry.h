@@ -57,7 +57,7 @@ struct Geometry {
   std::vector<ChipPlace> chips;      // Once that is read. They take the place of `modules`.
   std::vector<PixelArea> bad_areas;  // These two are the file's bad regions and unused panels.
   std::vector<Shadow> shadows;
-  bool is_pixel_unstated = false;  // `pixel_mm` is a default that may not fit the detector.
+  bool is_pixel_unstated = false;      // `pixel_mm` is a default that may not fit the detector.
   std::optional<double> polarisation;  // As in Binning, if it is stated.
   bool operator==(const Geometry&) const = default;
 };

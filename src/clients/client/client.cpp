@@ -129,8 +129,7 @@ void require_sense(const RunRequest& request, const Shape& shape) {
     refuse(flaw.c_str());
   }
   if (const std::optional<double> share = request.also_keep) {
-    if (request.keep == Keep::all)
-      refuse("a run that keeps all frames cannot also keep a share");
+    if (request.keep == Keep::all) refuse("a run that keeps all frames cannot also keep a share");
     if (!(*share == 0 || (*share >= 0.0001 && *share <= 100))) {
       refuse("the share to also keep must be 0, or from 0.0001 to 100 percent");
     }

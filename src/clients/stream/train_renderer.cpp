@@ -37,7 +37,7 @@ void TrainRenderer::render(const std::vector<Bytes>& pieces, const FrameSelectio
                                 settings_.conversion, !settings_.notes_unstated);
     }
   });
-  std::map<unsigned, std::optional<PieceIndex>> indexes;  // By module.
+  std::map<unsigned, std::optional<PieceIndex>> indexes;                   // By module.
   std::map<unsigned, std::map<std::uint32_t, std::vector<float>>> curves;  // And by offset.
   for (Order& order : orders) {
     const unsigned any = (ModuleSet::first(pieces.size()) - order.train.missing).members().at(0);

@@ -62,7 +62,8 @@ Row row_of(hid_t dataset, hsize_t index) {
   count.at(0) = 1;
   Row row{Handle(H5Dget_space(dataset)),
           Handle(H5Screate_simple(static_cast<int>(count.size()), count.data(), nullptr))};
-  checked(H5Sselect_hyperslab(row.in_file, H5S_SELECT_SET, start.data(), nullptr, count.data(), nullptr));
+  checked(H5Sselect_hyperslab(row.in_file, H5S_SELECT_SET, start.data(), nullptr, count.data(),
+                              nullptr));
   row.size = checked(H5Sget_simple_extent_npoints(row.in_memory));
   return row;
 }

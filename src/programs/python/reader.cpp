@@ -116,7 +116,8 @@ void bind_reader(py::module_& module) {
       .def("q", &CurveReader::q)
       .def("read", [](const CurveReader& reader, std::uint64_t train) {
         const std::vector<float> values = unlocked([&] { return reader.read(TrainId{train}); });
-        return py::bytes(reinterpret_cast<const char*>(values.data()), sizeof(float) * values.size());
+        return py::bytes(reinterpret_cast<const char*>(values.data()),
+                         sizeof(float) * values.size());
       });
   py::class_<RunReader>(module, "RunReader")
       .def(py::init([](const std::filesystem::path& folder) {
@@ -139,7 +140,8 @@ void bind_reader(py::module_& module) {
       .def("open_curves",
            [](const RunReader& reader) {
              const ReadingIndex& index = reader.index();
-             return unlocked([&] { return CurveReader(index.folder, index.run, reader.processing()); });
+             return unlocked(
+                 [&] { return CurveReader(index.folder, index.run, reader.processing()); });
            })
       .def("locate",
            [](RunReader& reader, std::uint64_t train, const std::vector<unsigned>& modules,

@@ -35,7 +35,8 @@ RunSummary start(const Config& config, std::optional<std::uint64_t> trains, bool
                  std::vector<std::uint16_t> cells, std::optional<double> also_keep,
                  std::optional<std::vector<std::string>> sources, bool queue,
                  std::optional<std::uint64_t> first_train, bool integrate,
-                 std::optional<std::pair<double, double>> q_range, std::optional<std::uint32_t> q_bins) {
+                 std::optional<std::pair<double, double>> q_range,
+                 std::optional<std::uint32_t> q_bins) {
   RunRequest request{.trains = trains,
                      .dark = dark,
                      .keep = keep_named(keep),

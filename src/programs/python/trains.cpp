@@ -30,7 +30,10 @@ py::object next(TrainStream& stream, double timeout) {
   return py::make_tuple(
       raw(train->key.train), raw(train->key.run), to_seconds(train->triggered), train->pixels,
       py::make_tuple(shape.frames, shape.modules, shape.rows, shape.cols), train->positions,
-      train->pulses, train->missing.members(), values_of(train->values), train->skipped, py::bytearray(reinterpret_cast<const char*>(train->curves.data()), sizeof(float) * train->curves.size()), q);
+      train->pulses, train->missing.members(), values_of(train->values), train->skipped,
+      py::bytearray(reinterpret_cast<const char*>(train->curves.data()),
+                    sizeof(float) * train->curves.size()),
+      q);
 }
 
 }  // namespace

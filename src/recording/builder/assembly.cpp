@@ -277,9 +277,8 @@ std::pair<ModulePiece, std::string> Assembly::take_chosen(unsigned module,
   const bool is_searched = !decided.spots.empty() && decided.spots.front() != kUnsearched;
   const ModuleSet searched = is_searched ? ModuleSet::only(module) : ModuleSet{};
   ModulePiece& piece = pieces_[module];
-  std::string annex =
-      annex_for(recipe_->settings, recipe_->tuning, decided, spots(searched), piece.summary,
- std::move(curves_[module]));
+  std::string annex = annex_for(recipe_->settings, recipe_->tuning, decided, spots(searched),
+                                piece.summary, std::move(curves_[module]));
   piece.keep_only(positions);
   return {std::move(piece), std::move(annex)};
 }

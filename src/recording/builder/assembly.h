@@ -103,7 +103,7 @@ class Assembly {
   Bytes corrected_;
   bool has_constants_;
   bool is_in_doubt_ = false;
-  std::vector<ModulePiece> pieces_;  // By module.
+  std::vector<ModulePiece> pieces_;                // By module.
   std::map<unsigned, std::vector<float>> curves_;  // By the one module that stores them.
 };
 

@@ -54,7 +54,8 @@ std::string annex_for(const RunSettings& settings, const Tuning& tuning,
       originals.push_back(std::as_bytes(std::span(summary.frames[at].original)));
     }
   }
-  return make_annex({tuning.revision, decided.reasons, decided.spots, std::move(spots), audited, std::move(curves)},
+  return make_annex({tuning.revision, decided.reasons, decided.spots, std::move(spots), audited,
+                     std::move(curves)},
                     originals.empty() ? Bytes{} : piece_of_arrays(originals));
 }
 

@@ -63,7 +63,9 @@ std::uint64_t most_constants_bytes(const Config& config, const RunSettings& dark
 
 std::size_t largest_piece(const RunSettings& settings) {
   return max_piece_bytes(settings.shape) * (settings.keeps_originals() ? 2 : 1) +
-         (settings.has_frame_notes() || settings.integration ? max_annex_bytes(settings.shape) : 0) + settings.curve_bytes();
+         (settings.has_frame_notes() || settings.integration ? max_annex_bytes(settings.shape)
+                                                             : 0) +
+         settings.curve_bytes();
 }
 
 std::uint64_t most_modules_on_a_node(const Config& config) {

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 import reference
 import science
+from detector.test_pixel_types import replay_spec
 from device_halls import trainline
 from science import ADU_PER_PHOTON, result, stored
 
-from detector.test_pixel_types import replay_spec
 from processing.test_spots import calibrated
 from trainline_check.rig import faults
 

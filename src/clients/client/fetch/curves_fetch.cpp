@@ -32,7 +32,8 @@ CurvesFetch::CurvesFetch(FetchContext& context, const Manifest::Batch& batch, Ra
       if (destroyed_modules(run, row.train).contains(module)) continue;
       by_module[module][row.offset] = row.train;
     }
-    for (auto& [module, trains] : by_module) pieces_.push_back({&verdict, module, std::move(trains)});
+    for (auto& [module, trains] : by_module)
+      pieces_.push_back({&verdict, module, std::move(trains)});
   }
 }
 

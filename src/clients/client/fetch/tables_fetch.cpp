@@ -81,8 +81,9 @@ class TablesFetch final : public BatchFetch {
       pending_curves_.emplace(context(), batch(), page.range, std::move(*page.verdicts));
     }
     if (run().unread == run().first) return;
-    pending_readings_.emplace(
-        session_, [this](auto done) { session_.reader().readings(run(), range_, std::move(done)); });
+    pending_readings_.emplace(session_, [this](auto done) {
+      session_.reader().readings(run(), range_, std::move(done));
+    });
   }
 
   // These two are true when the last page's have all come, or cannot be had.
@@ -116,13 +117,15 @@ class TablesFetch final : public BatchFetch {
   // True when the arrays, the ledger and the curves so far take little memory.
   bool make_room() {
     if (flushed_.idle()) {
-      if (!arrays_->wants_flush() && !ledger_->wants_flush() && !curves_->wants_flush()) return true;
-      flushed_.start(session_.host(), [arrays = arrays_, ledger = ledger_, curves = curves_, folder = folder()] {
-        arrays->flush(folder);
-        ledger->flush(folder);
-        curves->flush(folder);
+      if (!arrays_->wants_flush() && !ledger_->wants_flush() && !curves_->wants_flush())
         return true;
-      });
+      flushed_.start(session_.host(),
+                     [arrays = arrays_, ledger = ledger_, curves = curves_, folder = folder()] {
+                       arrays->flush(folder);
+                       ledger->flush(folder);
+                       curves->flush(folder);
+                       return true;
+                     });
     }
     if (flushed_.result() == nullptr) return false;
     flushed_ = {};
@@ -135,22 +138,23 @@ class TablesFetch final : public BatchFetch {
     part.first = batch().first;
     part.last = batch().last;
     TableForm form = has_neighbours() ? context().table_form.value_or(TableForm{}) : TableForm{};
-    written_.start(session_.host(), [folder = folder(), part = std::move(part),
-                                     sequence = batch().sequence, ledger = ledger_,
-                                     readings = std::move(readings_), arrays = arrays_, curves = curves_,
- form = std::move(form),
-                                     steps = steps_among(run(), batch().first, batch().last)] {
-      Tables tables{.form = form};
-      if (!readings.empty()) {
-        tables.files.push_back(
-            export_readings(folder, part, readings, *arrays, sequence, tables.form, *ledger));
-      }
-      arrays->clear();
-      tables.files.push_back(export_ledger(folder, part, *ledger, sequence, tables.form, steps, *curves));
-      curves->clear();
-      ledger->clear();
-      return tables;
-    });
+    written_.start(
+        session_.host(),
+        [folder = folder(), part = std::move(part), sequence = batch().sequence, ledger = ledger_,
+         readings = std::move(readings_), arrays = arrays_, curves = curves_,
+         form = std::move(form), steps = steps_among(run(), batch().first, batch().last)] {
+          Tables tables{.form = form};
+          if (!readings.empty()) {
+            tables.files.push_back(
+                export_readings(folder, part, readings, *arrays, sequence, tables.form, *ledger));
+          }
+          arrays->clear();
+          tables.files.push_back(
+              export_ledger(folder, part, *ledger, sequence, tables.form, steps, *curves));
+          curves->clear();
+          ledger->clear();
+          return tables;
+        });
   }
 
   Session& session_;

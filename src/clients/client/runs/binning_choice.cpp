@@ -29,11 +29,10 @@ Binning choose_binning(const Config& config, const IntegrationRequest& request) 
   const Shape& shape = config.detector.shape;
   const std::uint32_t most = std::min(Binning::most_bins(shape), kMostValuesOfTrain / shape.frames);
   const auto [least_q, most_q] = q_range_of(*config.geometry, shape);
-  const Binning binning{
-      .q_min = request.q_min.value_or(least_q * (1 - 1e-9)),
-      .q_max = request.q_max.value_or(most_q * (1 + 1e-9)),
-      .bins = request.bins.value_or(std::min(kUsualBins, most)),
-      .polarisation = config.geometry->polarisation.value_or(kHorizontal)};
+  const Binning binning{.q_min = request.q_min.value_or(least_q * (1 - 1e-9)),
+                        .q_max = request.q_max.value_or(most_q * (1 + 1e-9)),
+                        .bins = request.bins.value_or(std::min(kUsualBins, most)),
+                        .polarisation = config.geometry->polarisation.value_or(kHorizontal)};
   if (binning.bins == 0 || binning.bins > most) {
     refuse_bins(fmt::format("this detector's I(q) can have from 1 to {} bins", most));
   }

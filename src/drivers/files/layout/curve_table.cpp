@@ -41,8 +41,8 @@ void CurveTable::write(hid_t file, const Run& run) const {
   const float unknown = std::numeric_limits<float>::quiet_NaN();
   const hdf5::Handle properties = hdf5::timeless(H5P_DATASET_CREATE);
   hdf5::checked(H5Pset_fill_value(properties, H5T_NATIVE_FLOAT, &unknown));
-  const std::array<hsize_t, 3> extent{run.trains_before(run.last.value() + 1), run.settings.frames(),
-                                      binning.bins};
+  const std::array<hsize_t, 3> extent{run.trains_before(run.last.value() + 1),
+                                      run.settings.frames(), binning.bins};
   hdf5::Handle dataset =
       hdf5::create_dataset(file, curves_path().c_str(), H5T_IEEE_F32LE, extent, properties);
   for (const Place& part : parts_) {
@@ -53,10 +53,11 @@ void CurveTable::write(hid_t file, const Run& run) const {
       if (!run.contains(train)) continue;
       const hdf5::Row row = hdf5::row_of(dataset, run.trains_before(train));
       if (values.size() != row.size) {
-        throw std::runtime_error(fmt::format("the I(q) of train {} does not fit its run", raw(train)));
+        throw std::runtime_error(
+            fmt::format("the I(q) of train {} does not fit its run", raw(train)));
       }
-      hdf5::checked(
-          H5Dwrite(dataset, H5T_NATIVE_FLOAT, row.in_memory, row.in_file, H5P_DEFAULT, values.data()));
+      hdf5::checked(H5Dwrite(dataset, H5T_NATIVE_FLOAT, row.in_memory, row.in_file, H5P_DEFAULT,
+                             values.data()));
     }
   }
   dataset.close();

@@ -32,7 +32,7 @@ std::filesystem::path export_readings(const std::filesystem::path& folder, const
 std::filesystem::path export_ledger(const std::filesystem::path& folder, const Run& run,
                                     const LedgerSpill& ledger, std::uint32_t sequence,
                                     TableForm& form, const std::vector<ListedStep>& steps = {},
- const CurveTable& curves = {});
+                                    const CurveTable& curves = {});
 
 // Writes folder/calibration/pixels.h5, from each module's constants.
 std::filesystem::path export_pixel_maps(const std::filesystem::path& folder,

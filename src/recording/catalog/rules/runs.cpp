@@ -40,8 +40,10 @@ bool is_usable(const RunSettings& settings) {
          settings.shape.modules <= ModuleSet::kCapacity && settings.storage > 0 &&
          settings.storage <= StorageSet::kCapacity && settings.processing <= Processing::photons &&
          settings.ledger_format >= kOldestCatalogFormat &&
-         settings.ledger_format <= kCatalogFormat && settings.keep <= (settings.integration ? Keep::none : Keep::spots) &&
-         (!settings.integration || (settings.geometry && settings.integration->fits(settings.shape))) &&
+         settings.ledger_format <= kCatalogFormat &&
+         settings.keep <= (settings.integration ? Keep::none : Keep::spots) &&
+         (!settings.integration ||
+          (settings.geometry && settings.integration->fits(settings.shape))) &&
          settings.audited_per_million <= (settings.keep == Keep::all ? 0 : kMillion) &&
          settings.conversion.adu_per_photon >= 1 &&
          settings.shape.gain_stages <= GainStages::agipd &&

@@ -211,7 +211,8 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
                      "the hall was started with another [detector] than this configuration has"};
   }
   if (settings.integration && !settings.integration->fits(settings.shape)) {
-    return Objection{final, "the bins of I(q) do not fit the detector that the hall was started with"};
+    return Objection{final,
+                     "the bins of I(q) do not fit the detector that the hall was started with"};
   }
   if (auto objection = misfit_of_detector(config.detector, request)) return objection;
   if (auto step = clocks_stepped_back(catalog, view)) return Objection{for_now, std::move(*step)};

@@ -119,8 +119,8 @@ std::optional<Objection> lack_of_constants(const Config& config, const Catalog& 
                                  "ADU, and the limits are 1 and {}",
                                  adu, kMostAduPerPhoton)};
   }
-  if (const Run* dark =
-          dark_to_await(catalog, settings.shape, request.dark, request.processing, request.goes_by_photons())) {
+  if (const Run* dark = dark_to_await(catalog, settings.shape, request.dark, request.processing,
+                                      request.goes_by_photons())) {
     return Objection{passing,
                      fmt::format("the constants of dark run {0} are not ready; see `trainline run "
                                  "wait {0}`. To go on without them, choose an earlier dark run "

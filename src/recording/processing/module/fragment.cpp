@@ -166,8 +166,8 @@ IncomingFragment::IncomingFragment(Label label, std::uint32_t summary_bytes,
 // Every frame may have an original, all its spots, and a curve.
 std::size_t IncomingFragment::most_bytes(const Shape& shape, std::size_t trains) {
   constexpr std::size_t kForNumbers = 2 * sizeof(FrameSummary) + 8 * Tuning::kMostRegions;
-  return trains *
-         (2 * (max_piece_bytes(shape) + max_annex_bytes(shape)) + shape.frames * (kForNumbers + 2 * sizeof(float) * Binning::most_bins(shape)));
+  return trains * (2 * (max_piece_bytes(shape) + max_annex_bytes(shape)) +
+                   shape.frames * (kForNumbers + 2 * sizeof(float) * Binning::most_bins(shape)));
 }
 
 // All pieces of as many trains get buffers of one size, so that any which is freed fits the next.
