@@ -36,7 +36,9 @@ def modelled(photons, edges):
 
     def curve(frame):
         known = ~np.isnan(frame)
-        total, weights = (np.histogram(q[known], edges, weights=it[known])[0] for it in (frame, weight))
+        total, weights = (
+            np.histogram(q[known], edges, weights=it[known])[0] for it in (frame, weight)
+        )
         return total / np.where(weights > 0, weights, np.nan)
 
     return np.array([curve(np.concatenate(frame)) for frame in photons.swapaxes(0, 1)])
