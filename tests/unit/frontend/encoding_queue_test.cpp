@@ -48,12 +48,13 @@ class EncodingCores : public testing::Test {
   }
 
   EncodersHost host;
-  std::vector<TrainId> encoded;
+  std::vector<TrainId> encoded, spoiled;
   std::shared_ptr<const ModuleEncoder> encoder =
       std::make_shared<ModuleEncoder>(ModuleRecipe{.shape = kLarge, .judges = false}, Bytes{});
   EncodingQueue queue{host,
                       {[this](auto...) { return encoder; },
-                       [this](TrainKey key, const auto&...) { encoded.push_back(key.train); }}};
+                       [this](TrainKey key, const auto&...) { encoded.push_back(key.train); },
+[this](TrainKey key) { spoiled.push_back(key.train); }}};
 };
 
 TEST_F(EncodingCores, OneCoreDoesALargeTrainWhileItKeepsUp) {
@@ -73,6 +74,20 @@ TEST_F(EncodingCores, FramesThatHaveWaitedGetFurtherCoresAndNewOnesDoNot) {
   EXPECT_EQ(host.jobs.size(), 4);
   while (!host.jobs.empty()) end_oldest_job();
   EXPECT_EQ(encoded, (std::vector{TrainId{1}, TrainId{2}}));
+}
+
+TEST_F(EncodingCores, AnOverwrittenFrameCostsOnlyItsOwnTrain) {
+  const std::vector<std::byte> packet(FrameWords::kPartBytes);
+  const std::vector parts(kLarge.frame_bytes() / packet.size(), packet.data());
+  for (const unsigned train : {1, 2, 3}) {
+    const auto frame = std::make_shared<LentFrame>(parts, kLarge.frame_bytes(), [train] { return train != 2; });
+    queue.add({RunId{1}, TrainId{train}}, {ReadFrame{.loan = frame}}, {});
+  }
+  queue.run();
+  end_oldest_job();
+  EXPECT_EQ(encoded, (std::vector{TrainId{1}, TrainId{3}}));
+  EXPECT_EQ(spoiled, std::vector{TrainId{2}});
+  EXPECT_TRUE(queue.trains().empty());
 }
 
 TEST_F(EncodingCores, ASmallJobHoldsUpNoOther) {
