@@ -1,6 +1,7 @@
 #include "sim/network.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/lanes.h"
 #include "sim/process.h"
@@ -123,6 +124,14 @@ void Network::transmit(Socket& from, Packet&& packet) {
   Machine& sender = from.process->machine();
   Machine& receiver = to.process->machine();
   packet.arrives = world_.now();
+  if (options_.longest_queue > 0ns) {
+    packet.arrives += wait_in_queues(sender, receiver);
+    const Duration acknowledged = packet.arrives + wait_in_queues(receiver, sender);
+    from.end_timings(world_.now());
+    if (receiver.powered && open_both_ways(sender, receiver)) {
+      from.timings.emplace_back(acknowledged, acknowledged - world_.now());
+    }
+  }
   if (const auto size = bulk_bytes(packet.message, packet.payload); size != 0) {
     sender.sending_until =
         std::max(sender.sending_until, world_.now()) + sender.byte_time * size * sender.slowness();
@@ -144,6 +153,34 @@ void Network::transmit(Socket& from, Packet&& packet) {
     world_.fail("a storm of messages from {} to {}", sender.name, receiver.name);
   }
   wake(to, lane);
+}
+
+Duration Network::wait_in_queues(const Machine& from, const Machine& to) {
+  Duration wait{};
+  for (const Duration busy_until : {from.sending_until, to.receiving_until}) {
+    const double part = std::pow(world_.random.below(101) / 100.0, 3);
+    wait += std::min(busy_until - std::min(busy_until, world_.now()),
+                     from_seconds(part * to_seconds(options_.longest_queue)));
+  }
+  return wait;
+}
+
+void Network::Socket::end_timings(Duration now) {
+  std::erase_if(timings, [&](const auto& timing) {
+    const auto [ends, length] = timing;
+    if (ends > now) return false;
+    round_trip.deviation += (std::chrono::abs(length - round_trip.mean) - round_trip.deviation) / 4;
+    round_trip.mean += (length - round_trip.mean) / 8;
+    return true;
+  });
+}
+
+Network::RoundTrip Network::round_trip(const Process& process, NodeId peer) {
+  const Machine* other = find(peer);
+  Socket* socket = other != nullptr ? route(process.machine(), *other).socket : nullptr;
+  if (socket == nullptr) return {};
+  socket->end_timings(world_.now());
+  return socket->round_trip;
 }
 
 void Network::wake(Socket& socket, Lane& lane) {
@@ -229,6 +266,7 @@ void Network::deliver(Socket& socket, const Packet& packet) {
     world_.note("  {} > {}: {}{}", sender.name, receiver.name, show(packet.message),
                 packet.payload.empty() ? "" : fmt::format(" +{}B", packet.payload.size()));
   }
+  if (options_.longest_queue > 0ns) socket.process->time_round_trips(sender.id);
   socket.process->node().on_message(sender.id, packet.message, packet.landing);
 }
 

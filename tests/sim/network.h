@@ -21,8 +21,15 @@ class Network {
     Duration latency = 200us;    // The most, one way, apart from rare delays ten times as long.
     Duration link_timeout = 3s;  // An end that gets nothing through for this long hangs up.
     Duration redial = 100ms;
+    // At each port, a message waits behind the bulk bytes for up to this long, but mostly far less.
+    Duration longest_queue{};
     bool one_host = false;  // No traffic crosses a switch.
     bool encode = false;    // Messages go through the real wire format, which is slower.
+  };
+  // TCP's estimate (RFC 6298). Only with `longest_queue`.
+  struct RoundTrip {
+    Duration mean{};
+    Duration deviation{};
   };
   // Sees each message as it is sent. Returning false drops it.
   using Tap = std::function<bool(NodeId from, NodeId to, const Message& message)>;
@@ -37,6 +44,8 @@ class Network {
 
   void send(Process& from, NodeId to, const Message& message, Bytes payload);
   [[nodiscard]] bool linked(const Process& process, NodeId peer) const;
+
+  [[nodiscard]] RoundTrip round_trip(const Process& process, NodeId peer);
 
   // Cuts count up, so that overlapping faults each mend only their own.
   void cut(const Machine& from, const Machine& to);
@@ -76,7 +85,10 @@ class Network {
     Socket* peer = nullptr;
     bool open = true;
     std::array<Lane, 2> lanes;  // Messages, and the beam's bytes, which messages may overtake.
+    RoundTrip round_trip;
+    std::vector<std::pair<Duration, Duration>> timings;  // When each under way ends, and its length.
 
+    void end_timings(Duration now);
     void discard_incoming() {
       for (Lane& lane : lanes) lane.incoming.clear();
     }
@@ -93,6 +105,7 @@ class Network {
   void dial_soon(Process& from, Machine& to);
   void dial(Process& from, Machine& to);
   void transmit(Socket& from, Packet&& packet);
+  [[nodiscard]] Duration wait_in_queues(const Machine& from, const Machine& to);
   void wake(Socket& socket, Lane& lane);
   void pump(Socket& socket, Lane& lane);
   void greet(Socket& socket);

@@ -34,6 +34,12 @@ void Process::tick_within(Duration wait) {
 
 Host::CpuUse Process::take_cpu_use() { return std::exchange(cpu_use_, {}); }
 
+void Process::time_round_trips(NodeId peer) {
+  if (peer.role == Role::client || !lag_.is_due(peer, now())) return;
+  const auto [mean, deviation] = network_.round_trip(*this, peer);
+  lag_.note(peer, mean, deviation, now());
+}
+
 void Process::resume() {
   paused_ = false;
   for (Action& action : std::exchange(waiting_, {})) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/awake_clock.h"
+#include "protocol/link_lag.h"
 #include "protocol/node.h"
 #include "sim/machine.h"
 #include "sim/network.h"
@@ -63,9 +64,12 @@ class Process final : public Host {
     network_.send(*this, to, message, std::move(payload));
   }
   [[nodiscard]] bool linked(NodeId peer) const override { return network_.linked(*this, peer); }
-  [[nodiscard]] Path path_from(NodeId /*peer*/) const override {
-    return {.round_trip = network_.options().latency / 2};
+  [[nodiscard]] Path path_from(NodeId peer) const override {
+    return {network_.options().latency / 2, network_.round_trip(*this, peer).mean};
   }
+  Duration lag_of(NodeId peer) override { return lag_.of(peer, now()); }
+  Duration usual_lag() override { return lag_.usual(now()); }
+  void time_round_trips(NodeId peer);
   void offload(Pool pool, Action work, Done done) override;
 
  private:
@@ -87,6 +91,7 @@ class Process final : public Host {
   Machine& machine_;
   Duration job_time_;
   AwakeClock awake_;
+  LinkLag lag_;
   CpuUse cpu_use_;
   Instant tick_at_ = Instant::max();
   std::uint64_t ticks_planned_ = 0;  // Only the last plan counts.

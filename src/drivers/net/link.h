@@ -50,6 +50,8 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
   // This end has asked the peer for a payload.
   void note_grant();
   [[nodiscard]] Host::Path path();
+  [[nodiscard]] Sending sending() { return sending_of(socket_.native_handle()); }
+  [[nodiscard]] bool leaves_machine() const { return !watch_.is_local(); }
   void limit_window(std::size_t bytes) { clamp_window(socket_.native_handle(), bytes); }
 
   // Both let go of every buffer. finish() first writes what the socket takes without waiting.

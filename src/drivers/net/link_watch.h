@@ -15,6 +15,7 @@ class LinkWatch {
  public:
   explicit LinkWatch(bool is_within_machine = false) : is_within_machine_(is_within_machine) {}
 
+  [[nodiscard]] bool is_local() const { return is_within_machine_; }
   // No fault can be found until the next payload.
   [[nodiscard]] bool is_at_rest() const { return is_within_machine_ && !owes_payload_; }
   // A payload has been queued.

@@ -23,6 +23,7 @@
 #include "net/process_meter.h"
 #include "net/workers.h"
 #include "protocol/awake_clock.h"
+#include "protocol/link_lag.h"
 
 namespace trainline {
 namespace {
@@ -116,6 +117,7 @@ class SocketHost::Loop final : public net::Link::Owner {
     }
   }
 
+  [[nodiscard]] const LinkLag& lag() const { return lag_; }
   [[nodiscard]] const Config& config() const { return config_; }
   [[nodiscard]] NodeId self() const { return self_; }
   // A node asks many times for each message, and is told the same each time.
@@ -244,6 +246,17 @@ class SocketHost::Loop final : public net::Link::Owner {
     }
   }
 
+  // A connection that carries bytes is timed far more often than one that carries messages.
+  void time_round_trips(NodeId id) {
+    if (id == self_ || id.role == Role::client || !lag_.is_due(id, now())) return;
+    const Peer& peer = peers_.at(id);
+    if (!peer.for_bulk().leaves_machine()) return;
+    for (const auto& link : peer.links) {
+      const net::Sending sending = link->sending();
+      lag_.note(id, sending.round_trip, sending.deviation, now());
+    }
+  }
+
   bool hears_machine_of(const net::Link& link) {
     return std::ranges::any_of(peers_, [&](const auto& peer) {
       return std::ranges::any_of(peer.second.links,
@@ -324,6 +337,7 @@ class SocketHost::Loop final : public net::Link::Owner {
     } else {
       if (is_bulk(message)) count_bulk(bulk_received_, payload);
       event_time_ = now();
+      time_round_trips(from);
       node_->on_message(from, message, payload);
       event_time_.reset();
       if (std::holds_alternative<ReloadRequest>(message)) bring_forward(next_poll_, {});
@@ -411,6 +425,7 @@ class SocketHost::Loop final : public net::Link::Owner {
   std::map<NodeId, net::Dialer> dialers_;
   std::uint64_t shared_bytes_ = 0;  // Received through shared memory.
   std::map<NodeId, Peer> peers_;
+  LinkLag lag_;
   std::set<NodeId> watched_;  // The peers that have a link which is not at rest.
   bool may_lack_links_ = true;
   std::deque<std::pair<Message, Bytes>> to_self_;
@@ -444,6 +459,8 @@ Host::CpuUse SocketHost::take_cpu_use() { return loop_->meter().take(); }
 void SocketHost::tick_within(Duration wait) { loop_->tick_within(wait); }
 bool SocketHost::linked(NodeId peer) const { return loop_->linked(peer); }
 Host::Path SocketHost::path_from(NodeId peer) const { return loop_->path_from(peer); }
+Duration SocketHost::lag_of(NodeId peer) { return loop_->lag().of(peer, now()); }
+Duration SocketHost::usual_lag() { return loop_->lag().usual(now()); }
 void SocketHost::limit_window(NodeId peer, std::size_t bytes) { loop_->limit_window(peer, bytes); }
 
 void SocketHost::send(NodeId to, const Message& message, Bytes payload) {

@@ -70,6 +70,8 @@ class SocketHost final : public Host {
   void send(NodeId to, const Message& message, Bytes payload) override;
   [[nodiscard]] bool linked(NodeId peer) const override;
   [[nodiscard]] Path path_from(NodeId peer) const override;
+  Duration lag_of(NodeId peer) override;
+  Duration usual_lag() override;
   void limit_window(NodeId peer, std::size_t bytes) override;
   void offload(Pool pool, std::function<void()> work, Done done) override;
 

@@ -46,6 +46,7 @@ Sending sending_of(int socket) {
   Sending sending{.has_bytes_waiting = info.tcpi_notsent_bytes > 0 || info.tcpi_unacked > 0,
                   .bytes_acknowledged = info.tcpi_bytes_acked,
                   .round_trip = info.tcpi_rtt * 1us,
+                  .deviation = info.tcpi_rttvar * 1us,
                   .silence = silence};
   const bool unanswered = info.tcpi_retransmits > 0 || info.tcpi_probes > 1;
   if (!unanswered || silence <= kLongestSilence) {

@@ -17,6 +17,7 @@ struct Sending {
   bool has_bytes_waiting = false;  // To be sent or acknowledged.
   std::uint64_t bytes_acknowledged = 0;
   Duration round_trip{};
+  Duration deviation{};  // Of that.
   Duration silence{};  // Since anything came.
 };
 Sending sending_of(int socket);

@@ -149,7 +149,7 @@ void Attempt::advance_polling() {
   const auto is_linked = [&](unsigned module) {
     return context_.delivery.host.linked(frontend_node(module));
   };
-  if (!pressed_.empty() && now() - started_ < context_.times.lease &&
+  if (!pressed_.empty() && now() - started_ < context_.times.lease + lag() &&
       std::ranges::any_of(asking_.members(), is_linked)) {
     return;
   }
@@ -197,7 +197,7 @@ void Attempt::advance_pulling() {
   pulled_at_ = now();
   const Duration train_time =
       std::min(context_.meter.train_time().value_or(0ns), pulled_at_ - started_);
-  storing_time_ = train_time + ScheduleTimes::kMargin * context_.times.takeover;
+  storing_time_ = train_time + ScheduleTimes::kMargin * (context_.times.takeover + lag());
   due_ = pulled_at_ + storing_time_;
 }
 

@@ -155,10 +155,12 @@ class Attempt {
     Reason reason;
   };
 
-  [[nodiscard]] std::array<Limit, 5> limits() const;
+  [[nodiscard]] std::array<Limit, 6> limits() const;
+  [[nodiscard]] Duration longest_silence() const;
   [[nodiscard]] Instant due() const;
   [[nodiscard]] bool awaits_disks() const { return delivery_ && delivery_->awaits_disks(); }
   [[nodiscard]] Instant now() const { return context_.delivery.host.now(); }
+  [[nodiscard]] Duration lag() const { return context_.delivery.host.usual_lag(); }
   [[nodiscard]] PullKey key() const { return {is_copy_, train_}; }
   [[nodiscard]] ModuleSet silent_for(Duration span) const;
   [[nodiscard]] bool outbid() const { return now() < outbid_until_; }
@@ -200,6 +202,7 @@ class Attempt {
   bool keeps_all_;
   Phase phase_ = Phase::polling;
   Instant started_;
+  Duration asked_again_after_{};  // Its age when it last had to ask a front-end anew.
   Stopwatch stopwatch_{context_.delivery.host, shape_.modules};
   Duration early_;  // A front-end with a fast clock offered the train so long before its trigger.
   std::uint64_t step_;           // From one train's ID to the next.

@@ -21,7 +21,7 @@ void Attempt::on_outbid(const Outbid& outbid) {
     if (shape_.modules - (lacking_ | thinned_).size() < least_modules_) abandon(Reason::none);
     return;
   }
-  outbid_until_ = now() + context_.times.lease;
+  outbid_until_ = now() + context_.times.lease + lag();
   renew_at_ = std::min(renew_at_, now() + context_.times.takeover);
 }
 
@@ -81,30 +81,39 @@ Instant Attempt::next_timeout() const {
   };
   at(outbid_until_);
   if (phase_ <= Phase::pulling) {
-    at(started_ + context_.times.takeover);
-    at(started_ + context_.times.lease);
+    at(started_ + context_.times.takeover + lag());
+    at(started_ + context_.times.lease + lag());
     for (const Limit& limit : limits()) at(started_ + limit.age);
+    for (const unsigned module : silent_for(context_.times.lease).members()) {
+      at(std::max(context_.meter.heard(module), started_) + longest_silence() +
+         context_.delivery.host.lag_of(frontend_node(module)));
+    }
   } else {
     at(awaits_stages() ? time : pulled_at_ + storing_time_);
   }
   return next;
 }
 
-std::array<Attempt::Limit, 5> Attempt::limits() const {
+// A silent front-end may only be paused, and then has the fragment for as long as its buffer lasts.
+// If it is cut off from this builder alone, it offers to another, who outbids this one.
+Duration Attempt::longest_silence() const {
+  return std::max(context_.config.detector.buffer + context_.times.takeover, context_.times.lease);
+}
+
+std::array<Attempt::Limit, 6> Attempt::limits() const {
   const Duration buffer = context_.config.detector.buffer;
   const Duration patience = context_.config.recovery.patience + early_;
   // A slow train is old without having waited for anybody.
   const Duration entering = std::max(context_.meter.train_time().value_or(0ns) - buffer / 3, 0ns);
+  const Duration longest_asking = asked_again_after_ + buffer + kLongestLater;
   return {{
       {buffer / kWaitForTheGone, context_.frontends.gone(), Reason::frontend_silent},
-      // A silent front-end may only be paused, and then has the fragment for as long as its buffer
-      // lasts. If it is cut off from this builder alone, it offers to another, who outbids this
-      // one.
       {std::min(buffer + entering + context_.times.takeover, patience),
-       silent_for(context_.times.lease), Reason::frontend_silent},
-      {buffer + kLongestLater, asking_ & delayed_, Reason::not_read_out},
+       silent_for(longest_silence()), Reason::frontend_silent},
+      {patience, silent_for(context_.times.lease), Reason::frontend_silent},
+      {longest_asking, asking_ & delayed_, Reason::not_read_out},
       // One that cannot hear this builder goes on offering other trains.
-      {std::min(buffer + kLongestLater, patience), asking_ - delayed_, Reason::frontend_silent},
+      {std::min(longest_asking, patience), asking_ - delayed_, Reason::frontend_silent},
       {patience, unsettled(), Reason::no_builder},
   }};
 }
@@ -144,7 +153,7 @@ std::vector<Claim> Attempt::renew_claims(Duration finish, bool is_queued) {
        .whole = static_cast<std::uint8_t>(((whole_ | redoing_) - thinned_).size()),
        .coming = static_cast<std::uint8_t>((unsettled() - unheard - thinned_).size()),
        .finish = finish,
-       .lease = times.lease + rest,
+       .lease = times.lease + rest + lag(),
        .awaits_disks = awaits_disks()});
   // A front-end that waits for its turn has nothing to send, so it is asked for a sign of life.
   // The head of the line does that for all, since the front-end may only be busy.
@@ -165,7 +174,7 @@ std::vector<Claim> Attempt::renew_claims(Duration finish, bool is_queued) {
 double Attempt::backlog() const {
   if (phase_ > Phase::pulling) return 0;
   const Duration takeover = context_.times.takeover;
-  double fragments = now() - started_ < takeover ? (asking_ - context_.frontends.gone()).size() : 0;
+  double fragments = now() - started_ < takeover + lag() ? (asking_ - context_.frontends.gone()).size() : 0;
   const ModuleSet coming = pulling_ - silent_for(takeover);
   for (unsigned module = 0; module < shape_.modules; ++module) {
     if (!coming.contains(module)) continue;
@@ -195,10 +204,9 @@ std::optional<unsigned> Attempt::last_awaited() const {
 
 ModuleSet Attempt::silent_for(Duration span) const {
   ModuleSet silent;
-  const Instant since = now() - span;
-  if (started_ >= since) return silent;
+  if (now() - started_ <= span) return silent;
   for (const unsigned module : unsettled().members()) {
-    if (context_.meter.heard(module) < since) silent.insert(module);
+    if (context_.meter.is_unheard(module, span, started_)) silent.insert(module);
   }
   return silent;
 }

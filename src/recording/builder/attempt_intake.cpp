@@ -91,7 +91,7 @@ void Attempt::on_data(unsigned module, const FragmentData& data, const Bytes& pa
 void Attempt::on_last_bytes(unsigned module) {
   const Instant before = std::exchange(last_whole_at_, now());
   const Duration long_wait = std::max(ScheduleTimes::kMargin * (before - first_bytes_at_.value()),
-                                      context_.times.takeover);
+                                      context_.times.takeover + lag());
   const bool lags =
       !(whole_ | redoing_).empty() && !delayed_.contains(module) && now() - before > long_wait;
   laggard_ = lags ? std::optional(module) : std::nullopt;
@@ -201,6 +201,7 @@ void Attempt::stop_pulling(unsigned module) {
 void Attempt::ask_again(unsigned module) {
   stop_pulling(module);
   asking_.insert(module);
+  asked_again_after_ = now() - started_;
 }
 
 void Attempt::do_without(unsigned module, Reason reason) {

@@ -43,7 +43,7 @@ void FrontendWatch::on_full(Duration held, ModuleSet awaited) {
   for (const unsigned module : awaited.members()) {
     Module& state = modules_[module];
     if (gone_.contains(module) ||
-        host_.now() - std::max(state.asked, last_sign_of(module)) > longest) {
+        host_.now() - std::max(state.asked, last_sign_of(module)) > longest + host_.lag_of(frontend_node(module))) {
       state.spared_at = host_.now();
     }
   }
@@ -77,9 +77,8 @@ ModuleSet FrontendWatch::on_tick() {
   lapsed_or_back_ = {};
   for (unsigned module = 0; module < modules_.size(); ++module) {
     Module& state = modules_[module];
-    const Duration unheard = now - meter_.heard(module);
-    const bool is_silent = unheard > times_.takeover;
-    const bool has_lapsed = unheard > times_.lease;
+    const bool is_silent = meter_.is_unheard(module, times_.takeover);
+    const bool has_lapsed = meter_.is_unheard(module, times_.lease);
     if (std::exchange(state.is_silent, is_silent) != is_silent) changed.insert(module);
     if (std::exchange(state.has_lapsed, has_lapsed) != has_lapsed) lapsed_or_back_.insert(module);
     if (now - state.unlinked_since.value_or(now) > buffer_ + times_.takeover &&

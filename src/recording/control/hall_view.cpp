@@ -81,7 +81,8 @@ const HallView::Recent& HallView::recent() const {
 ModuleSet HallView::heard_frontends() const { return recent().frontends; }
 
 bool HallView::is_up(NodeId node) const {
-  return peer(node).reported && silence(node) < kUpWithin && host_.linked(node);
+  return peer(node).reported && host_.linked(node) &&
+         (silence(node) < kUpWithin || silence(node) < kUpWithin + host_.lag_of(node));
 }
 
 std::vector<NodeId> HallView::up(Role role) const {

@@ -96,7 +96,7 @@ void Delivery::on_ended(unsigned node, Part part, bool accepted) {
   } else {
     const Instant now = context_.host.now();
     auto& [first, last] = refusals_[node];
-    if (now - std::exchange(last, now) > context_.config.recovery.takeover) first = now;
+    if (now - std::exchange(last, now) > time_to_answer(node)) first = now;
   }
   if (!accepted || !found->second.whole) return;
   found->second.acknowledged.insert(node);
@@ -244,12 +244,16 @@ Layout Delivery::wanted_layout(StorageSet nodes) const {
   return fit_to(settings_, std::move(layout), nodes, sound, turn_);
 }
 
+Duration Delivery::time_to_answer(unsigned node) const {
+  return context_.config.recovery.takeover + context_.host.lag_of(storage_node(node));
+}
+
 // A node may refuse for a moment because it has not yet heard of the run, or once because
 // a transfer has stood still.
 StorageSet Delivery::refusing() const {
   StorageSet nodes;
   for (const auto& [node, refusals] : refusals_) {
-    if (refusals.last - refusals.first > context_.config.recovery.takeover) nodes.insert(node);
+    if (refusals.last - refusals.first > time_to_answer(node)) nodes.insert(node);
   }
   return nodes;
 }
@@ -293,7 +297,7 @@ bool Delivery::have_fallen_behind(StorageSet nodes) const {
   const Duration cost =
       behind_.empty() ? std::min(std::max(kLagFactor * longest_wait_, usual), longest) : longest;
   return context_.host.now() - std::max(acknowledged_at_, sending_since_) >
-         std::max(cost, ScheduleTimes::kMargin * recovery.takeover);
+         std::max(cost, ScheduleTimes::kMargin * (recovery.takeover + context_.host.usual_lag()));
 }
 
 // The modules take turns, so that the spare pieces come as real ones would.

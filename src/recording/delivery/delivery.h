@@ -97,6 +97,7 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   [[nodiscard]] const StorageTable* table() const;
   [[nodiscard]] bool may_spare(StorageSet slow, StorageSet nodes) const;
   [[nodiscard]] Layout wanted_layout(StorageSet nodes) const;
+  [[nodiscard]] Duration time_to_answer(unsigned node) const;
   [[nodiscard]] StorageSet refusing() const;
   void choose_layout();
   [[nodiscard]] bool have_fallen_behind(StorageSet nodes) const;

@@ -13,6 +13,11 @@ IntakeMeter::IntakeMeter(Host& host, const Config& config)
       modules_(config.detector.shape.modules),
       fragment_bytes_(config.detector.shape.fragment_bytes()) {}
 
+bool IntakeMeter::is_unheard(unsigned module, Duration span, Instant since) const {
+  const Duration silence = host_.now() - std::max(heard(module), since);
+  return silence > span && silence > span + host_.lag_of(frontend_node(module));
+}
+
 void IntakeMeter::begin(unsigned module) {
   if (fragments_ == 0) {
     // Much may have changed in a rest, so the last train soon gives way to this one.
@@ -71,7 +76,7 @@ std::optional<unsigned> IntakeMeter::laggard() const {
 std::optional<Duration> IntakeMeter::train_time() const {
   // A shorter gap may be one TCP timeout or a wait for a CPU, which the next fragments will not
   // meet.
-  const bool long_gap = gap_ > times_.takeover;
+  const bool long_gap = gap_ > times_.takeover + host_.usual_lag();
   if (!long_gap && (!measured_ || is_stale())) return std::nullopt;
   double fragment_s = arrived_ > 0 ? seconds_ / arrived_ : 0;
   // Not even a part of a fragment has come in this time.
@@ -91,8 +96,9 @@ void IntakeMeter::advance() {
   const Instant now = host_.now();
   if (counting_) gap_ += now - advanced_;
   advanced_ = now;
+  const Duration longest_silence = times_.takeover + host_.usual_lag();
   const auto ready = std::ranges::count_if(modules_, [&](const Module& module) {
-    return module.fragments > 0 && now - module.heard <= times_.takeover;
+    return module.fragments > 0 && now - module.heard <= longest_silence;
   });
   counting_ = ready >= (modules_.size() > 2 || laggard() ? 2 : 1);
   if (!counting_) gap_ = {};

@@ -19,6 +19,8 @@ class IntakeMeter {
 
   void heard_from(unsigned module) { modules_.at(module).heard = host_.now(); }
   [[nodiscard]] Instant heard(unsigned module) const { return modules_[module].heard; }
+  // Whether it has said nothing for `span`, beyond the time that its word may spend in queues.
+  [[nodiscard]] bool is_unheard(unsigned module, Duration span, Instant since = {}) const;
 
   [[nodiscard]] bool is_pulling(unsigned module) const { return modules_[module].fragments > 0; }
   // An attempt begins or ceases to pull a fragment from this front-end.

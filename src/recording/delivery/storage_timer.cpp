@@ -66,8 +66,9 @@ WaitsByNode StorageTimer::take_waits() {
 void StorageTimer::note(unsigned node, const Wait& wait, unsigned pieces) {
   const Duration own = wait.leaves_at_work.value_or(heard_at_work_.at(node)) - wait.began_at_work;
   const Duration time = host_.now() - wait.since;
+  const Duration lag = host_.usual_lag();
   Waits& waits = waits_[node];
-  waits.seconds += static_cast<float>(to_seconds(std::clamp(time - own, 0ns, time)) * pieces);
+  waits.seconds += static_cast<float>(to_seconds(std::clamp(time - own - lag, 0ns, time)) * pieces);
   waits.pieces += pieces;
 }
 

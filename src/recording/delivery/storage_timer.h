@@ -14,7 +14,8 @@ namespace trainline {
 // no conclusion from that. It tells the coordinator, which sees all builders' times.
 //
 // Until a piece has left, the time in which this builder's own link is busy is no wait for storage,
-// unless the node is silent. The link is taken to send as fast as it receives.
+// unless the node is silent. The link is taken to send as fast as it receives. Nor is the time that
+// grants and acknowledgements usually spend in the network's queues.
 class StorageTimer {
  public:
   // A trial's piece is given up after `patience`.

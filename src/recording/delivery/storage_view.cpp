@@ -23,7 +23,7 @@ bool StorageView::on_message(unsigned node, const Message& message) {
     return true;
   }
   if (const auto* ping = std::get_if<Ping>(&message); ping != nullptr && ping->disk_lags) {
-    peers_.at(node).disk_lags_until = host_.now() + times_.lease;
+    peers_.at(node).disk_lags_until = host_.now() + times_.lease + host_.usual_lag();
     return true;
   }
   const auto* room = std::get_if<StorageFull>(&message);
@@ -76,7 +76,8 @@ StorageSet StorageView::with_lagging_disks() const {
 StorageSet StorageView::unanswered_for(Duration span) const {
   StorageSet nodes;
   for (const unsigned node : (pinged_ - silent_).members()) {
-    if (host_.now() - peers_[node].pinged > span) nodes.insert(node);
+    const Duration waited = host_.now() - peers_[node].pinged;
+    if (waited > span && waited > span + host_.lag_of(storage_node(node))) nodes.insert(node);
   }
   return nodes;
 }

@@ -55,6 +55,9 @@ class Host {
   void send(NodeId to, const Message& message) { send(to, message, {}); }
   [[nodiscard]] virtual bool linked(NodeId peer) const = 0;
   [[nodiscard]] virtual Path path_from(NodeId /*peer*/) const { return {}; }
+  // What a wait for word from `peer`, or from any peer, should allow for queues (link_lag.h).
+  virtual Duration lag_of(NodeId /*peer*/) { return {}; }
+  virtual Duration usual_lag() { return {}; }
   // Has the kernel keep the bulk bytes that are on their way from `peer` within `bytes`. It may
   // forget the limit, so repeat it.
   virtual void limit_window(NodeId /*peer*/, std::size_t /*bytes*/) {}

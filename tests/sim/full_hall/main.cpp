@@ -22,7 +22,7 @@ void print(const Figures& it, bool every_share) {
   fmt::print("W {:.2f} s, {:.1f} Hz | lost {} partial {}", it.w_s, it.rate_hz, it.lost, it.partial);
   print("saved", it.saved_w);
   print("storing", it.storing_w);
-  fmt::print(" | attempts {:.2f}", it.attempts);
+  fmt::print(" | attempts {:.2f} parkings {}", it.attempts, it.parkings);
   if (!it.failure.empty()) return fmt::print(" | FAILED: {}\n", it.failure);
   fmt::print(" | sent: front-ends {:.2f} builders {:.2f} storage {:.2f}", it.from_frontends,
              it.from_builders, it.from_storage);
@@ -46,8 +46,10 @@ int run(int argc, char** argv) {
   const std::map<std::string, Trial::Links> links{{"equal", Trial::Links::equal},
                                                   {"uneven", Trial::Links::uneven},
                                                   {"halves", Trial::Links::halves},
-                                                  {"varying", Trial::Links::varying}};
+                                                  {"varying", Trial::Links::varying},
+ {"all-varying", Trial::Links::all_varying}};
   app.add_option("--links", trial.links)->transform(CLI::CheckedTransformer(links));
+  app.add_option("--queue", trial.queue_s, "The most seconds that a message waits at a port");
   app.add_option("--lose-storage", trial.lost_storage)->check(CLI::Range(0, 2));
   app.add_option("--lose-builders", trial.lost_builders);
   app.add_option("--lose-control", trial.lost_control)->check(CLI::Range(0, 1));

@@ -50,7 +50,8 @@ Plan plan_of(const Trial& trial) {
   config.detector.beat.period =
       std::chrono::round<std::chrono::microseconds>(from_seconds(period_s));
   config.detector.buffer = from_seconds(trial.buffer_w * w_of(trial));
-  plan.network.latency = 100us;
+  plan.network.latency = trial.queue_s > 0 ? 1ms : 100us;
+  plan.network.longest_queue = from_seconds(trial.queue_s);
   plan.job_time = 200us;
   plan.byte_time = from_seconds(w_of(trial) / static_cast<double>(train_bytes));
   return plan;
@@ -91,7 +92,7 @@ class Player {
   void until(const std::function<bool()>& reached) {
     for (const Duration end = world_.now() + kLimit; !hall_.await(reached, kStep);) {
       if (world_.failed() || world_.now() > end) throw std::runtime_error("the run never ended");
-      if (trial_.links == Trial::Links::varying) vary_links();
+      if (trial_.links >= Trial::Links::varying) vary_links();
       for (unsigned node = 0; node < trial_.storage && is_recording_; ++node) {
         capacity_[node] += 1 / to_seconds(hall_.machine(storage_node(node)).byte_time);
       }
@@ -122,7 +123,7 @@ class Player {
   void vary_links() {
     const auto steps = static_cast<unsigned>(kSteadyForW * w_of(trial_) / to_seconds(kStep)) + 1;
     for (const NodeId node : hall_.config.nodes()) {
-      if (node.role != Role::storage && node.role != Role::builder) continue;
+      if (node.role == Role::frontend && trial_.links != Trial::Links::all_varying) continue;
       if (world_.random.below(steps) != 0) continue;
       set_speed(node, std::lerp(kSlowest, kFastest, world_.random.below(101) / 100.0));
     }
@@ -184,6 +185,10 @@ class Player {
     is_recording_ = false;
     const Duration decided = world_.now();
     note_trains(run, figures);
+    for (unsigned builder = 0; builder < trial_.builders; ++builder) {
+      if (!hall_.is_up(builder_node(builder))) continue;
+      figures.parkings += hall_.status(builder_node(builder)).at("parkings").get<std::uint64_t>();
+    }
     until([&] { return run.finished(); });
     figures.sealed_w = to_seconds(world_.now() - decided) / figures.w_s;
     note_traffic(run, figures);

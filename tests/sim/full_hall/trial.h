@@ -16,6 +16,7 @@ struct Trial {
     uneven,   // Storage links are spread evenly from 2/3 to 4/3 of the others' speed.
     halves,   // Every other storage link has 2/3, and the rest have 4/3.
     varying,  // Each storage and builder link draws anew from that spread, about every 5 W.
+    all_varying,  // Front-ends' links do so too.
   };
 
   unsigned modules = 56;
@@ -27,6 +28,7 @@ struct Trial {
   double load = 0.8;  // Of all storage links together, before any fault. It sets the train rate.
   double buffer_w = 3;
   Links links = Links::equal;
+  double queue_s = 0;  // Network::Options::longest_queue. With one, paths are long too.
 
   // These are switched off for good, one second apart.
   unsigned lost_storage = 0;
@@ -46,6 +48,7 @@ struct Figures {
   std::vector<double> saved_w;    // From trigger to verdict, for each saved train. Rising.
   std::vector<double> storing_w;  // Likewise, from the last grant of a fragment.
   double attempts = 0;            // For a train.
+  std::uint64_t parkings = 0;
   // For each byte saved, what front-ends, builders and storage nodes have sent.
   double from_frontends = 0;
   double from_builders = 0;

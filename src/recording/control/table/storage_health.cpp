@@ -202,7 +202,7 @@ std::vector<double> StorageHealth::of_sound_nodes(float StoragePace::*figure,
 // Against the median of the other sound nodes. 0 while it cannot be heard.
 double StorageHealth::relative_speed(unsigned node) const {
   const std::vector<double> others = of_sound_nodes(&StoragePace::bytes_per_s, node);
-  if (view_.silence(storage_node(node)) > kRecent.time) return 0;
+  if (view_.silence(storage_node(node)) > kRecent.time + host_.lag_of(storage_node(node))) return 0;
   return others.empty() ? 1 : pace_of(node).bytes_per_s / std::max(median_of(others), 1.0);
 }
 

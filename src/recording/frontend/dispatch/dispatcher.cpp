@@ -209,7 +209,7 @@ void Dispatcher::on_stored(unsigned builder, const Claim& claim, Fragment& fragm
   if (claim.need != Claim::Need::held) return;
   fragment.stored = true;
   fragment.search.setback = name_of(builder) + " had stored it, but no verdict came";
-  fragment.search.resume_at = host_.now() + times_.lease;
+  fragment.search.resume_at = host_.now() + times_.lease + host_.usual_lag();
   for (Claimant& other : fragment.claimants | std::views::values) {
     other.superseded = other.claim.modules() <= claim.whole;
   }
@@ -268,7 +268,7 @@ void Dispatcher::on_abandon(unsigned builder, const Abandon& abandon) {
   const Reason own = is_gone ? fragment->why_gone.reason : buffer_.why_shed(*fragment);
   if (abandon.reason == Reason::none) {
     // The other builder's claim may still be on its way.
-    fragment->search.resume_at = std::max(fragment->search.resume_at, host_.now() + times_.renewal);
+    fragment->search.resume_at = std::max(fragment->search.resume_at, host_.now() + times_.renewal + host_.usual_lag());
   } else if (abandon.reason == Reason::overload && own == Reason::run_unknown) {
     buffer_.drop(abandon.train, own);  // The builder does not know why room is short.
   } else if (std::ranges::count(kOfTheTrain, abandon.reason) != 0) {
@@ -355,13 +355,13 @@ void Dispatcher::answer(unsigned builder, TrainKey train, const Fragment& fragme
 
 Rivals Dispatcher::rivals(TrainKey train, const Fragment& fragment) const {
   return {fragment,    board_.route(train.train), times_,
-          host_.now(), longest_silence(),         !overflows()};
+          host_.now(), longest_silence() + host_.usual_lag(), !overflows()};
 }
 
 // If that has changed, all the trains that the builder has claimed get a look.
 Dispatcher::Hearing Dispatcher::hearing_of(unsigned builder) {
   reach_.expect_claims(builder);
-  const Duration silence = board_.silence(builder);
+  const Duration silence = board_.silence(builder) - host_.lag_of(builder_node(builder));
   const bool is_silent = silence > longest_silence();
   const Hearing hearing{is_silent, silence > times_.lease,
                         is_silent && reach_.can_blame_silence(builder)};
@@ -455,7 +455,7 @@ void Dispatcher::weigh_promise(TrainKey train, Claimant& claimant) const {
   const bool straggles =
       (is_last || is_overtaken) &&
       host_.now() - claimant.since > kMargin * pace_.usual_intake_apart_from(claimant.since);
-  if (slip > kMargin * times_.takeover && straggles && !pressed_ && !overflows()) {
+  if (slip > kMargin * (times_.takeover + host_.usual_lag()) && straggles && !pressed_ && !overflows()) {
     claimant.doubt = slip;
   }
 }
@@ -502,7 +502,7 @@ bool Dispatcher::waits_for_module_0(TrainKey train, Search& search) const {
   const Duration longest = std::min(times_.lease, buffer_.lifetime() / kMargin);
   // Bunches go out in bursts, and a second choice for one would cost many attempts.
   const Duration least = times_.bunch > 1 ? std::min(times_.takeover, longest) : 0ns;
-  return now - since < (overflows() ? longest : std::clamp(usual, least, times_.lease));
+  return now - since - host_.usual_lag() < (overflows() ? longest : std::clamp(usual, least, times_.lease));
 }
 
 bool Dispatcher::overflows() const {
@@ -595,17 +595,19 @@ Instant Dispatcher::next_look(const Fragment& fragment) const {
     if (time >= now) next = std::min(next, time);
   };
   // How long a silence may last changes with the load, from a takeover delay to a lease.
-  const auto while_silent_since = [&](Instant since) {
-    if (now <= since + times_.lease) at(std::max(now, since + times_.takeover));
+  const auto while_silent_since = [&](Instant since, Duration lag) {
+    if (now <= since + times_.lease + lag) at(std::max(now, since + times_.takeover));
   };
   at(fragment.since + patience_);
   at(fragment.search.resume_at);
-  if (fragment.search.offered_to) while_silent_since(fragment.search.offered_at);
+  if (const std::optional<unsigned> builder = fragment.search.offered_to) {
+    while_silent_since(fragment.search.offered_at, host_.lag_of(builder_node(*builder)));
+  }
   for (const Claimant& claimant : fragment.claimants | std::views::values) {
     at(claimant.renewed + claimant.claim.lease);
     at(stale_at(claimant));
     if (claimant.unheard_since) {
-      while_silent_since(*claimant.unheard_since - kMargin * times_.renewal);
+      while_silent_since(*claimant.unheard_since - kMargin * times_.renewal, host_.usual_lag());
     }
     if (fragment.claimants.size() > 1) at(claimant.since + longest_attempt());
   }
@@ -653,7 +655,8 @@ Dispatcher::Need Dispatcher::need_of(TrainKey train, Fragment& fragment) {
   const Instant now = host_.now();
   Search& search = fragment.search;
   if (search.offered_to) {
-    if (now - search.offered_at <= longest_silence()) return {};
+    const Duration lag = host_.lag_of(builder_node(*search.offered_to));
+    if (now - search.offered_at <= longest_silence() + lag) return {};
     search.setback = name_of(*search.offered_to) + " did not answer";
     board_.note_silence(*std::exchange(search.offered_to, std::nullopt));
   }

@@ -67,7 +67,7 @@ Duration HallPace::longest_attempt(Duration otherwise) const {
 
 Duration HallPace::longest_storing() const {
   const Duration usual = storing_time_.get().value_or(times_.takeover);
-  return std::max(from_seconds(to_seconds(usual) * kUnusual), times_.takeover);
+  return std::max(from_seconds(to_seconds(usual) * kUnusual), times_.takeover) + host_.usual_lag();
 }
 
 bool HallPace::may_be_unsaved(Instant entered, Instant deadline) const {

@@ -110,7 +110,7 @@ Duration CatalogMirror::rest() {
   const Instant now = host_.now();
   Instant due = std::min(report_at_, gossip_.due());
   if (feed_ && usable(feed_->index))
-    due = std::min(due, controls_[feed_->index].heard + kSilentAfter);
+    due = std::min(due, controls_[feed_->index].heard + kSilentAfter + host_.usual_lag());
   if (!synced_ || lag_ || wants_snapshot_) due = std::min(due, now + kUneasyTick);
   return std::max(due, now) - now;
 }
@@ -298,7 +298,7 @@ void CatalogMirror::follow(NodeId control) {
 }
 
 bool CatalogMirror::usable(unsigned control) {
-  return controls_[control].beat.writable && host_.now() - controls_[control].heard < kSilentAfter;
+  return controls_[control].beat.writable && host_.now() - controls_[control].heard < kSilentAfter + host_.usual_lag();
 }
 
 }  // namespace trainline

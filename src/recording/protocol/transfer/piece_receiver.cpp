@@ -91,7 +91,7 @@ void PieceReceiver::on_tick() {
       const Instant newest = std::ranges::max(builder_bytes_at_ | std::views::values);
       builder_bytes_at_[id.second.index] = newest;
     }
-    if (now - last_progress(id.second, transfers_.at(id)) > kPatience) stalled.push_back(id);
+    if (now - last_progress(id.second, transfers_.at(id)) > kPatience + host_.lag_of(id.second)) stalled.push_back(id);
     due = now + kCheckEvery;
     checks_.splice(checks_.end(), checks_, checks_.begin());
   }
@@ -110,7 +110,7 @@ void PieceReceiver::evict_silent_senders() {
     newest = std::max(newest, sender.heard);
   }
   for (auto& [node, sender] : senders_) {
-    if (newest - sender.heard < kEvictAfter) continue;
+    if (newest - sender.heard < kEvictAfter + host_.lag_of(node)) continue;
     const std::vector<Id> ids = transfers_from(node);
     const auto has_memory = [this](const Id& id) { return !transfers_.at(id).buffer.empty(); };
     std::set<Id>& evicted = sender.evicted;
