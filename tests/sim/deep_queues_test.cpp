@@ -8,13 +8,13 @@ namespace {
 class DeepQueues : public Script {
  protected:
   // A train needs `entering` on any one link.
-  Hall& open_with(Duration longest_queue, Duration entering, Duration period, unsigned builders) {
+  Hall& open_with(Duration longest_queue, Duration entering, Duration period, unsigned builders, Duration buffer = 4s) {
     Plan plan = small_hall();
     Config& config = plan.config;
     config.detector.shape = {.modules = 8, .frames = 8, .rows = 4, .cols = 32};
     const std::uint64_t train_bytes = config.detector.shape.train_bytes();
     config.detector.beat.period = period;
-    config.detector.buffer = 4s;
+    config.detector.buffer = buffer;
     config.recovery.patience = 60s;
     config.hall.builders = builders;
     config.hall.storage = 8;
@@ -49,7 +49,7 @@ TEST_P(DeepQueues, MakeNoSoundNodeSeemSilent) {
 }
 
 TEST_P(DeepQueues, DoNotHideTheDeathOfAStorageNodeOrABuilder) {
-  Hall& hall = open_with(800ms, 1600ms, 500ms, 10);
+  Hall& hall = open_with(800ms, 1600ms, 500ms, 10, 8s);
   const auto& run = start(30);
   until_trigger(run.first + 15);
   hall.power_off(storage_node(3));
