@@ -8,7 +8,8 @@ namespace {
 class DeepQueues : public Script {
  protected:
   // A train needs `entering` on any one link.
-  Hall& open_with(Duration longest_queue, Duration entering, Duration period, unsigned builders, Duration buffer = 4s) {
+  Hall& open_with(Duration longest_queue, Duration entering, Duration period, unsigned builders,
+                  Duration buffer = 4s) {
     Plan plan = small_hall();
     Config& config = plan.config;
     config.detector.shape = {.modules = 8, .frames = 8, .rows = 4, .cols = 32};

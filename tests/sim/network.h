@@ -86,7 +86,8 @@ class Network {
     bool open = true;
     std::array<Lane, 2> lanes;  // Messages, and the beam's bytes, which messages may overtake.
     RoundTrip round_trip;
-    std::vector<std::pair<Duration, Duration>> timings;  // When each under way ends, and its length.
+    std::vector<std::pair<Duration, Duration>>
+        timings;  // When each under way ends, and its length.
 
     void end_timings(Duration now);
     void discard_incoming() {

@@ -18,7 +18,7 @@ struct Sending {
   std::uint64_t bytes_acknowledged = 0;
   Duration round_trip{};
   Duration deviation{};  // Of that.
-  Duration silence{};  // Since anything came.
+  Duration silence{};    // Since anything came.
 };
 Sending sending_of(int socket);
 

@@ -174,7 +174,8 @@ std::vector<Claim> Attempt::renew_claims(Duration finish, bool is_queued) {
 double Attempt::backlog() const {
   if (phase_ > Phase::pulling) return 0;
   const Duration takeover = context_.times.takeover;
-  double fragments = now() - started_ < takeover + lag() ? (asking_ - context_.frontends.gone()).size() : 0;
+  double fragments =
+      now() - started_ < takeover + lag() ? (asking_ - context_.frontends.gone()).size() : 0;
   const ModuleSet coming = pulling_ - silent_for(takeover);
   for (unsigned module = 0; module < shape_.modules; ++module) {
     if (!coming.contains(module)) continue;

@@ -42,8 +42,8 @@ void FrontendWatch::on_full(Duration held, ModuleSet awaited) {
   const Duration longest = buffer_ - std::clamp(times_.takeover - held, 0ns, buffer_ / 3);
   for (const unsigned module : awaited.members()) {
     Module& state = modules_[module];
-    if (gone_.contains(module) ||
-        host_.now() - std::max(state.asked, last_sign_of(module)) > longest + host_.lag_of(frontend_node(module))) {
+    if (gone_.contains(module) || host_.now() - std::max(state.asked, last_sign_of(module)) >
+                                      longest + host_.lag_of(frontend_node(module))) {
       state.spared_at = host_.now();
     }
   }

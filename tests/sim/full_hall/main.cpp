@@ -47,7 +47,7 @@ int run(int argc, char** argv) {
                                                   {"uneven", Trial::Links::uneven},
                                                   {"halves", Trial::Links::halves},
                                                   {"varying", Trial::Links::varying},
- {"all-varying", Trial::Links::all_varying}};
+                                                  {"all-varying", Trial::Links::all_varying}};
   app.add_option("--links", trial.links)->transform(CLI::CheckedTransformer(links));
   app.add_option("--queue", trial.queue_s, "The most seconds that a message waits at a port");
   app.add_option("--lose-storage", trial.lost_storage)->check(CLI::Range(0, 2));

@@ -13,9 +13,9 @@ namespace trainline::sim {
 struct Trial {
   enum class Links : std::uint8_t {
     equal,
-    uneven,   // Storage links are spread evenly from 2/3 to 4/3 of the others' speed.
-    halves,   // Every other storage link has 2/3, and the rest have 4/3.
-    varying,  // Each storage and builder link draws anew from that spread, about every 5 W.
+    uneven,       // Storage links are spread evenly from 2/3 to 4/3 of the others' speed.
+    halves,       // Every other storage link has 2/3, and the rest have 4/3.
+    varying,      // Each storage and builder link draws anew from that spread, about every 5 W.
     all_varying,  // Front-ends' links do so too.
   };
 

@@ -268,7 +268,8 @@ void Dispatcher::on_abandon(unsigned builder, const Abandon& abandon) {
   const Reason own = is_gone ? fragment->why_gone.reason : buffer_.why_shed(*fragment);
   if (abandon.reason == Reason::none) {
     // The other builder's claim may still be on its way.
-    fragment->search.resume_at = std::max(fragment->search.resume_at, host_.now() + times_.renewal + host_.usual_lag());
+    fragment->search.resume_at =
+        std::max(fragment->search.resume_at, host_.now() + times_.renewal + host_.usual_lag());
   } else if (abandon.reason == Reason::overload && own == Reason::run_unknown) {
     buffer_.drop(abandon.train, own);  // The builder does not know why room is short.
   } else if (std::ranges::count(kOfTheTrain, abandon.reason) != 0) {
@@ -354,8 +355,12 @@ void Dispatcher::answer(unsigned builder, TrainKey train, const Fragment& fragme
 }
 
 Rivals Dispatcher::rivals(TrainKey train, const Fragment& fragment) const {
-  return {fragment,    board_.route(train.train), times_,
-          host_.now(), longest_silence() + host_.usual_lag(), !overflows()};
+  return {fragment,
+          board_.route(train.train),
+          times_,
+          host_.now(),
+          longest_silence() + host_.usual_lag(),
+          !overflows()};
 }
 
 // If that has changed, all the trains that the builder has claimed get a look.
@@ -455,7 +460,8 @@ void Dispatcher::weigh_promise(TrainKey train, Claimant& claimant) const {
   const bool straggles =
       (is_last || is_overtaken) &&
       host_.now() - claimant.since > kMargin * pace_.usual_intake_apart_from(claimant.since);
-  if (slip > kMargin * (times_.takeover + host_.usual_lag()) && straggles && !pressed_ && !overflows()) {
+  if (slip > kMargin * (times_.takeover + host_.usual_lag()) && straggles && !pressed_ &&
+      !overflows()) {
     claimant.doubt = slip;
   }
 }
@@ -502,7 +508,8 @@ bool Dispatcher::waits_for_module_0(TrainKey train, Search& search) const {
   const Duration longest = std::min(times_.lease, buffer_.lifetime() / kMargin);
   // Bunches go out in bursts, and a second choice for one would cost many attempts.
   const Duration least = times_.bunch > 1 ? std::min(times_.takeover, longest) : 0ns;
-  return now - since - host_.usual_lag() < (overflows() ? longest : std::clamp(usual, least, times_.lease));
+  return now - since - host_.usual_lag() <
+         (overflows() ? longest : std::clamp(usual, least, times_.lease));
 }
 
 bool Dispatcher::overflows() const {

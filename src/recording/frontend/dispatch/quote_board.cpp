@@ -165,7 +165,8 @@ std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragme
     if (!quote.train_time && !hoped) hoped = wary ? keep : hoped_train_time(keep);
     const Duration train_time = quote.train_time ? *quote.train_time : *hoped;
     // By now an offer is in the quote, or lost. An idle builder sends no new quote that says so.
-    const unsigned offers = now - entry.offered < times_.lease + host_.usual_lag() ? entry.offers : 0;
+    const unsigned offers =
+        now - entry.offered < times_.lease + host_.usual_lag() ? entry.offers : 0;
     const auto time_for = [&](float trains) {
       const Duration quoted = from_seconds(trains * to_seconds(train_time));
       return std::max(quoted - (now - entry.quoted), 0ns) + train_time * offers;

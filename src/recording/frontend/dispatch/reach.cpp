@@ -113,7 +113,8 @@ bool Reach::hears_any() const { return host_.now() - heard_ <= kMargin * times_.
 
 bool Reach::ignores(unsigned builder) const {
   const auto asked = questions_.find(builder);
-  return asked != questions_.end() && asked->second.ignored_since <= host_.now() - times_.renewal - host_.usual_lag();
+  return asked != questions_.end() &&
+         asked->second.ignored_since <= host_.now() - times_.renewal - host_.usual_lag();
 }
 
 bool Reach::is_ignored_since(Instant time) const {
@@ -123,7 +124,8 @@ bool Reach::is_ignored_since(Instant time) const {
 
 // One builder that does not answer may be dead, but a short buffer leaves no time to try another.
 bool Reach::is_cut_off() const {
-  const Instant long_ago = host_.now() - std::min(times_.lease, stay_ / kMargin) - host_.usual_lag();
+  const Instant long_ago =
+      host_.now() - std::min(times_.lease, stay_ / kMargin) - host_.usual_lag();
   if (unlinked_since_ <= host_.now() - times_.lease) return true;  // That takes no question.
   if (!is_ignored_since(long_ago)) return false;
   const unsigned builders = config_.hall.builders;

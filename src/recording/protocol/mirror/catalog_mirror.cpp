@@ -298,7 +298,8 @@ void CatalogMirror::follow(NodeId control) {
 }
 
 bool CatalogMirror::usable(unsigned control) {
-  return controls_[control].beat.writable && host_.now() - controls_[control].heard < kSilentAfter + host_.usual_lag();
+  return controls_[control].beat.writable &&
+         host_.now() - controls_[control].heard < kSilentAfter + host_.usual_lag();
 }
 
 }  // namespace trainline

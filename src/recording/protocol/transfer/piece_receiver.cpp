@@ -91,7 +91,8 @@ void PieceReceiver::on_tick() {
       const Instant newest = std::ranges::max(builder_bytes_at_ | std::views::values);
       builder_bytes_at_[id.second.index] = newest;
     }
-    if (now - last_progress(id.second, transfers_.at(id)) > kPatience + host_.lag_of(id.second)) stalled.push_back(id);
+    if (now - last_progress(id.second, transfers_.at(id)) > kPatience + host_.lag_of(id.second))
+      stalled.push_back(id);
     due = now + kCheckEvery;
     checks_.splice(checks_.end(), checks_, checks_.begin());
   }
