@@ -16,7 +16,7 @@ add_subdirectory(full_hall)
 
 file(GLOB scripts CONFIGURE_DEPENDS *_test.cpp)
 add_executable(test_sim ${scripts})
-target_link_libraries(test_sim PRIVATE trainline_sim GTest::gmock GTest::gtest_main)
+target_link_libraries(test_sim PRIVATE trainline_sim trainline_client GTest::gmock GTest::gtest_main)
 gtest_discover_tests(test_sim DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 
 foreach(first RANGE 1 3000 100)

@@ -13,6 +13,7 @@
 #include "frontend/frontend.h"
 #include "frontend/readout/clocked_source.h"
 #include "sim/drains.h"
+#include "sim/restarts.h"
 #include "sim/show.h"
 #include "sim/verdict_judge.h"
 #include "storage/storage.h"
@@ -115,14 +116,14 @@ std::unique_ptr<Node> Hall::make_node(Process& process) {
           process, config,
           Feed{plan.source_for
                    ? plan.source_for(process)
-                   : std::make_unique<ClockedSource>(process, config.detector, modules[index]),
+                   : std::make_unique<ClockedSource>(process, config.detector, modules[index], std::exchange(process.machine().source_went_on, false)),
                [&process](Action task) { process.after({}, std::move(task)); }});
     case Role::builder:
       return std::make_unique<Builder>(process, config,
                                        constants_[plan.network.one_host ? 0 : index]);
     case Role::storage:
       disks[index].remount();
-      return with_duties(process, std::make_unique<Storage>(process, config, disks[index]));
+      return std::make_unique<Storage>(process, config, disks[index]);
     case Role::control:
       return std::make_unique<Control>(process, config, log.member_for(process),
                                        control_disks[index]);
@@ -158,7 +159,10 @@ void Hall::start(NodeId node) {
   Process::acting = host.process = &process;
   host.powered = true;
   network.on_started(process);
-  process.run(make_node(process));
+  std::unique_ptr<Node> role = make_node(process);
+  if (node.role != Role::client) role = with_leave_taking(*this, process, std::move(role));
+  if (node.role == Role::storage) role = with_duties(process, std::move(role));
+  process.run(std::move(role));
 }
 
 void Hall::crash(NodeId node) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/ids.h"
@@ -17,6 +18,8 @@ struct Machine {
   Process* process = nullptr;  // Null while the node is down.
   bool powered = true;         // Otherwise its peers' packets get no answer, not even a reset.
   std::uint64_t drain_mark = 0;
+  bool source_went_on = false;      // Since its front-end was stopped on purpose.
+  std::function<void()> terminate;  // What SIGTERM does to its process.
 
   Duration clock_error{};
   bool slow = false;          // All its work and all its transfers take ten times as long.

@@ -103,6 +103,10 @@ struct DetectorConfig {
   }
   // It numbers the images of each series from 0, and a run that is armed gives them their IDs.
   [[nodiscard]] bool sends_series() const { return source == Source::dectris; }
+  // Whether a front-end that is restarted on purpose finds the last `buffer` of trains again.
+  [[nodiscard]] bool keeps_trains_in_restart() const {
+    return source != Source::plugin && !sends_series();
+  }
   // The trains of `buffer`, at the configured rate.
   [[nodiscard]] std::size_t slots() const;
   // The most that a front-end makes room for if they come faster.

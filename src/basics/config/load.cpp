@@ -128,6 +128,7 @@ Config load_config_text(const fs::path& file, const fs::path& text_file) {
   read_seconds(recovery, "takeover_s", config.recovery.takeover, 0.01, 3600);
   read_seconds(recovery, "patience_s", config.recovery.patience, 0.1, 86400);
   read_seconds(recovery, "repair_after_s", config.recovery.repair_after, 0.1, 1e7);
+  read_seconds(recovery, "return_within_s", config.recovery.return_within, 0, 1e7);
   read_bytes(recovery, "scrub_mb_per_s", config.recovery.scrub_bytes_per_s, 1e6, 0, 1e5);
   recovery.refuse_unread();
   read_processing(processing, folder, config);

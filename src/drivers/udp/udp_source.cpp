@@ -52,8 +52,9 @@ constexpr Counter kCounters[] = {
 
 class UdpSource final : public Source {
  public:
-  UdpSource(const Config& config, unsigned module)
+  UdpSource(const Config& config, unsigned module, std::function<bool()> goes_on)
       : detector_(config.detector),
+ goes_on_(std::move(goes_on)),
         settings_(IntakeSettings::of(config, module)),
         guard_(config),
         sorter_(detector_, module, [this](const PacketSorter::Train& train) { deliver(train); }) {
@@ -65,7 +66,7 @@ class UdpSource final : public Source {
 
   ~UdpSource() override {
     reader_ = {};
-    dismiss();
+    if (!goes_on_()) dismiss();
   }
 
   void start(Intake& intake, const Demand& demand) override {
@@ -299,6 +300,7 @@ class UdpSource final : public Source {
   }
 
   const DetectorConfig detector_;
+  const std::function<bool()> goes_on_;
   const IntakeSettings settings_;
   const OriginGuard guard_;
   Intake* intake_ = nullptr;
@@ -333,8 +335,8 @@ class UdpSource final : public Source {
 
 }  // namespace
 
-std::unique_ptr<Source> open_udp_source(const Config& config, unsigned module) {
-  return std::make_unique<UdpSource>(config, module);
+std::unique_ptr<Source> open_udp_source(const Config& config, unsigned module, std::function<bool()> goes_on) {
+  return std::make_unique<UdpSource>(config, module, std::move(goes_on));
 }
 
 }  // namespace trainline

@@ -77,7 +77,7 @@ const Registration kRestart([](Commands& commands) {
   CLI::App& command = add_client_command(
       commands, "restart", "Restart the hall's nodes one at a time, also during a run",
       [names](const Invocation& invocation) { return restart(invocation, *names); });
-  command.add_flag("--rolling", "Each when the hall can do without it")->required();
+  command.add_flag("--rolling")->description("Each when the hall can do without it")->required();
   command.add_option("HOST", *names, "Only the nodes of these hosts, or these nodes");
 });
 

@@ -15,6 +15,7 @@
 #include "launch/lock.h"
 #include "launch/logs.h"
 #include "launch/preflight.h"
+#include "launch/rebirth.h"
 #include "launch/roles.h"
 #include "launch/spare_room.h"
 
@@ -32,6 +33,24 @@ NodeId find_node(const Config& config, const std::string& name) {
                                      : did_you_mean(name, names)));
 }
 
+namespace {
+
+AfterServing serve_with_log(const Config& config, NodeId self) {
+  const SpareRoom spare_room(config, self);
+  const LogFile log(config.node_dir(self) / "node.log");
+  spdlog::info("{} starts as process {}", node_name(self), ::getpid());
+  try {
+    const AfterServing next = serve_role(with_port_share_for(with_buffer_for(config, self), self), self);
+    spdlog::info("{} {}", node_name(self), next == AfterServing::restart ? "restarts" : "stops");
+    return next;
+  } catch (const std::exception& error) {
+    spdlog::critical("{}", error.what());
+    throw;
+  }
+}
+
+}  // namespace
+
 bool run_node(const Config& config, NodeId self) {
   // Before the lock, so that whoever learns this pid can signal its group.
   ::setpgid(0, 0);
@@ -41,17 +60,7 @@ bool run_node(const Config& config, NodeId self) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   wait_for_machine([&] { prepare_to_start(config, {&self, 1}); });
-
-  const SpareRoom spare_room(config, self);
-  const LogFile log(config.node_dir(self) / "node.log");
-  spdlog::info("{} starts as process {}", node_name(self), ::getpid());
-  try {
-    serve_role(with_port_share_for(with_buffer_for(config, self), self), self);
-  } catch (const std::exception& error) {
-    spdlog::critical("{}", error.what());
-    throw;
-  }
-  spdlog::info("{} stops", node_name(self));
+  if (serve_with_log(config, self) == AfterServing::restart) be_reborn(config, self);
   return true;
 }
 

@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "base/process.h"
+#include "config/addresses.h"
 #include "config/common_keys.h"
 #include "config/load.h"
 #include "config/roster.h"
@@ -18,9 +19,11 @@ namespace {
 
 constexpr const char* kSourceNote = "source-goes-on";
 
+using Keys = std::map<std::string, std::string>;
+
 // The keys in which nodes must not differ, even for the time that a rolling restart takes.
-std::map<std::string, std::string> keys_of_whole_hall(const Config& config) {
-  std::map<std::string, std::string> keys = common_keys(config);
+Keys keys_of_whole_hall(const Config& config) {
+  Keys keys = common_keys(config);
   std::erase_if(keys, [](const auto& it) {
     return !it.first.starts_with("detector") && it.first != "hall.base_port" &&
            it.first != "hall.redundancy" && it.first != "hall.device_servers";
@@ -28,9 +31,7 @@ std::map<std::string, std::string> keys_of_whole_hall(const Config& config) {
   return keys;
 }
 
-}  // namespace
-
-std::string objection_to_rebirth(const Config& config, NodeId self) {
+std::string objection_to_rebirth(const Config& config, NodeId self, const Keys& keys) {
   std::error_code absent;
   if (!std::filesystem::equivalent("/proc/self/exe", this_program(), absent)) {
     return fmt::format("{} has been replaced, and a hall changes its release only while it is down",
@@ -39,15 +40,24 @@ std::string objection_to_rebirth(const Config& config, NodeId self) {
   try {
     const Config next = load_config(config.file);
     if (!next.has(self)) return "its file no longer has it";
-    if (keys_of_whole_hall(next) != keys_of_whole_hall(config) ||
+    if (keys_of_whole_hall(next) != keys ||
         next.hall.data_dir != config.hall.data_dir || spans_hosts(next) != spans_hosts(config)) {
       return "its file has changes that take effect only while the hall is down";
     }
-    check_inputs(next, {&self, 1});
+    // The others' inputs take too long to read beside their trains.
+    if (self.role != Role::frontend && self.role != Role::storage) check_inputs(next, {&self, 1});
   } catch (const std::exception& error) {
     return error.what();
   }
   return {};
+}
+
+}  // namespace
+
+std::function<std::string()> rebirth_check(const Config& config, NodeId self) {
+  return [&config, self, keys = keys_of_whole_hall(config)] {
+    return objection_to_rebirth(config, self, keys);
+  };
 }
 
 void be_reborn(const Config& config, NodeId self) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "config/config.h"
@@ -7,9 +8,9 @@
 // How a node's process is followed by the next.
 namespace trainline {
 
-// Why the node could not start again, with this program and its file as they are now. Empty if
-// nothing is known.
-std::string objection_to_rebirth(const Config& config, NodeId self);
+// The result says why the node could not start again, with this program and its file as they are by
+// then. It is empty if nothing is known. Call this before any reload.
+std::function<std::string()> rebirth_check(const Config& config, NodeId self);
 
 // Makes this process run the node afresh. It keeps its pid, so whoever supervises it, and whatever
 // it has left running, notice nothing.

@@ -30,12 +30,14 @@
 #include "launch/drain_mark.h"
 #include "launch/epoch_tap.h"
 #include "launch/node_disks.h"
+#include "launch/rebirth.h"
 #include "launch/sample_motor.h"
 #include "launch/storage_node.h"
 #include "launch/upkeep.h"
 #include "launch/working_memory.h"
 #include "metrics/metrics_server.h"
 #include "net/socket_host.h"
+#include "protocol/leave_taking.h"
 #include "source_plugin/plugin_source.h"
 #include "stages/child_stages.h"
 #include "udp/udp_source.h"
@@ -132,19 +134,39 @@ class ControlNode final : public NodeWrapper {
 
 // `down` and the supervisor each send SIGTERM, and the second must not cut the shutdown short.
 // Asio keeps its handler and its pipe for as long as any set exists, and this one always will.
-void outlast_stop_signals() {
-  static auto* const kContext = new boost::asio::io_context;
-  [[maybe_unused]] static const auto* const kSignals =
-      new boost::asio::signal_set(*kContext, SIGTERM, SIGINT);
-}
+struct StopSignals {
+  boost::asio::io_context context;
+  boost::asio::signal_set signals{context, SIGTERM, SIGINT};
 
-void serve(SocketHost& host, Node&& role) {
-  Upkeep node(host, host.config(), role);
-  const MetricsServer metrics(host.config(), host.self(), host, node);
+  static StopSignals& lasting() {
+    static auto* const kSignals = new StopSignals;
+    return *kSignals;
+  }
+  // Whether any has come. From now on one ends the process.
+  bool give_up() {
+    std::signal(SIGTERM, SIG_DFL);
+    std::signal(SIGINT, SIG_DFL);
+    signals.async_wait([](const boost::system::error_code& /*error*/, int /*number*/) {});
+    context.poll();
+    return context.stopped();
+  }
+};
+
+// It sets `end` before the role is destroyed.
+void serve(SocketHost& host, LeaveTaking::End& end, Node&& role) {
+  const Config& config = host.config();
+  LeaveTaking leave(host, config, role,
+                      {.objection_to_restart = rebirth_check(config, host.self()),
+                       .end = [&](LeaveTaking::End how) {
+                         end = how;
+                         host.stop();
+                       }});
+  Upkeep node(host, config, leave);
+  const MetricsServer metrics(config, host.self(), host, node);
   boost::asio::signal_set signals(host.context(), SIGTERM, SIGINT);
-  outlast_stop_signals();
-  signals.async_wait([&host](const boost::system::error_code& error, int /*number*/) {
-    if (!error) host.stop();
+  StopSignals::lasting();
+  signals.async_wait([&leave](const boost::system::error_code& error, int /*number*/) {
+    if (!error) leave.stop();
   });
   host.run(node);
 }
@@ -192,14 +214,15 @@ void check_inputs(const Config& config, std::span<const NodeId> nodes) {
 }
 
 // A node listens only once its slow preparations are over, so that peers do not wait on it.
-void serve_role(const Config& config, NodeId self) {
+AfterServing serve_role(const Config& config, NodeId self) {
   ready_working_memory(config, self);
+  LeaveTaking::End end;
   switch (self.role) {
     case Role::frontend: {
       std::unique_ptr<FrameMaker> maker;
       std::unique_ptr<Source> source;
       if (config.detector.source == DetectorConfig::Source::udp) {
-        source = open_udp_source(config, self.index);
+        source = open_udp_source(config, self.index, [&end] { return end.source_goes_on; });
       } else if (config.detector.source == DetectorConfig::Source::plugin) {
         source = open_plugin_source(config.detector, self.index);
       } else if (config.detector.source == DetectorConfig::Source::dectris) {
@@ -208,9 +231,12 @@ void serve_role(const Config& config, NodeId self) {
         maker = open_frame_maker(config.detector, self.index, overlap_of(config));
       }
       SocketHost host(config, self);
-      if (maker) source = std::make_unique<ClockedSource>(host, config.detector, *maker);
+      if (maker) {
+        source = std::make_unique<ClockedSource>(host, config.detector, *maker, take_note_that_source_went_on(config, self));
+      }
       Feed feed{std::move(source), [&host](auto task) { host.post(std::move(task)); }};
-      serve(host, Frontend(host, host.config(), std::move(feed)));
+      serve(host, end, Frontend(host, host.config(), std::move(feed)));
+      if (maker && end.source_goes_on) note_that_source_goes_on(config, self);
       break;
     }
     case Role::builder: {
@@ -220,7 +246,7 @@ void serve_role(const Config& config, NodeId self) {
       SocketHost host(config, self);
       const auto runner =
           frames ? std::make_unique<stages::ChildStages>(host, config, *frames) : nullptr;
-      serve(host, Builder(host, host.config(), cache, runner.get()));
+      serve(host, end, Builder(host, host.config(), cache, runner.get()));
       break;
     }
     case Role::storage: {
@@ -230,24 +256,25 @@ void serve_role(const Config& config, NodeId self) {
         with_gain.processing.read_gain = [&config] { return read_gain_file(config); };
       }
       SocketHost host(with_gain, self);
-      serve(host, StorageNode(host, host.config(), *shelf));
+      serve(host, end, StorageNode(host, host.config(), *shelf));
       shelf->back_up_catalog();
       break;
     }
     case Role::control: {
       SocketHost host(config, self);
-      serve(host, ControlNode(host, host.config()));
+      serve(host, end, ControlNode(host, host.config()));
       break;
     }
     case Role::device_server: {
       DeviceNode node(config, self);
       SocketHost host(config, self);
-      serve(host, std::move(node));
+      serve(host, end, std::move(node));
       break;
     }
     case Role::client:
       throw ConfigError(fmt::format("{} cannot be run as a node", node_name(self)));
   }
+  return end.restarts && !StopSignals::lasting().give_up() ? AfterServing::restart : AfterServing::stop;
 }
 
 }  // namespace trainline

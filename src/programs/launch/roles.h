@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <span>
 
 #include "config/config.h"
@@ -10,7 +11,10 @@ namespace trainline {
 // Throws ConfigError.
 void check_inputs(const Config& config, std::span<const NodeId> nodes);
 
-// Joins the node's logic to its drivers, and serves until SIGTERM or SIGINT.
-void serve_role(const Config& config, NodeId self);
+enum class AfterServing : std::uint8_t { stop, restart };
+
+// Joins the node's logic to its drivers, and serves until SIGTERM or SIGINT, or an order to
+// restart. The node has then handed its work over.
+[[nodiscard]] AfterServing serve_role(const Config& config, NodeId self);
 
 }  // namespace trainline

@@ -56,6 +56,8 @@ struct Placement {
   [[nodiscard]] bool is_freed() const { return freed_for != ExportId{}; }
   [[nodiscard]] bool has_frames() const { return !is_freed() || !leftovers.empty(); }
   [[nodiscard]] bool settled() const { return version != 0 && holding == nodes; }
+  // The nodes on which it last settled.
+  [[nodiscard]] StorageSet keepers() const { return settled() || !former ? nodes : former->nodes; }
   [[nodiscard]] bool is_moving() const { return sealed && !settled(); }
   // The node keeps a share, or kept one that the others have yet to take over.
   [[nodiscard]] bool depends_on(unsigned node) const;

@@ -56,7 +56,7 @@ Control::Control(Host& host, const Config& config, ReplicatedLog& log, CatalogFi
       check_(host, config, view_, keeper_),
       desk_(host, config, view_, keeper_, devices),
       readings_(host, view_, keeper_, devices),
-      placer_(host, config, view_, health_, keeper_, readings_),
+      placer_(host, config, view_, health_, keeper_, readings_, absent_),
       planner_(host, config, view_, health_, keeper_),
       sweeper_(host, config, view_, keeper_),
       room_(host, config, view_, keeper_),
@@ -68,6 +68,7 @@ Control::Control(Host& host, const Config& config, ReplicatedLog& log, CatalogFi
 void Control::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (const auto* report = std::get_if<Report>(&message)) {
     view_.note(from, *report);
+    absent_.on_report(from, *report);
     delays_.on_report(from, *report);
     if (from.role == Role::storage) {
       copies_.on_report(from.index, report->storage);
@@ -94,6 +95,8 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& paylo
     }
   } else if (const auto* wish = std::get_if<StreamWish>(&message)) {
     streams_.on_wish(from, *wish);
+  } else if (std::holds_alternative<Farewell>(message)) {
+    absent_.on_farewell(from);
   } else if (std::holds_alternative<Unsubscribe>(message)) {
     keeper_.feed().unsubscribe(from);
   } else if (const auto* mark = std::get_if<FeedMark>(&message)) {
@@ -187,6 +190,7 @@ void Control::describe(nlohmann::json& status) {
     Beam(config_, view_).add_warnings(catalog, warnings);
     if (const auto shortfall = copies_.shortfall()) warnings.push_back(*shortfall);
     placer_.describe(status, warnings);
+    absent_.add_warnings(catalog.roster(), warnings);
     for (const auto& [run, what] : sweeper_.waits())
       status["run_waits"][std::to_string(run)] = what;
     if (roster_.is_current()) describe_exposure(catalog, view_, status, warnings);
@@ -263,7 +267,8 @@ void Control::send_report() {
       .control = {.log_end = keeper_.catalog().log_end(),
                   .hears_no_storage = view_.up(Role::storage).empty(),
                   .half_deaf = view_.up(Role::frontend).empty() || view_.up(Role::builder).empty(),
-                  .roster_in_file = roster_.in_file()},
+                  .roster_in_file = roster_.in_file(),
+.expected_back = absent_.expected_back()},
       .vitals = vitals_.read(!keeper_.catalog().open_runs().empty())};
   for (unsigned index = 0; index < config_.hall.control; ++index) {
     host_.send(control_node(index), report);

@@ -7,6 +7,7 @@
 #include "control/log/catalog_check.h"
 #include "control/log/catalog_keeper.h"
 #include "control/log/copy_desk.h"
+#include "control/placement/absent_storage.h"
 #include "control/placement/placer.h"
 #include "control/placement/room_watch.h"
 #include "control/roster_desk.h"
@@ -71,6 +72,7 @@ class Control : public Node {
   RosterDesk roster_{host_, config_, view_, keeper_};
   RunDesk desk_;
   ReadingsWriter readings_;
+  AbsentStorage absent_{host_, config_, view_};
   Placer placer_;
   TablePlanner planner_;
   Sweeper sweeper_;

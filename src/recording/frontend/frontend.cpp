@@ -115,6 +115,8 @@ void Frontend::describe(nlohmann::json& status) {
                  {"second_copies", dispatcher_.copies()},
                  {"sent_bytes", sent_bytes_},
                  {"source_cpu_s", digitizer_.source_cpu_seconds()}});
+  status["source_keeps"] = config_.detector.keeps_trains_in_restart();
+  if (!mirror_.catalog().open_runs().empty()) status["unsaved_s"] = to_seconds(unsaved_for());
   for (const auto& [name, number] : digitizer_.source_figures().numbers) status[name] = number;
   if (const SeriesIntake* series = digitizer_.series()) {
     status["images_kept_out"] = series->images_kept_out();
@@ -124,6 +126,21 @@ void Frontend::describe(nlohmann::json& status) {
     status["high_gain"] = sending->mode.high_gain;
     status["exposure_us"] = sending->mode.exposure / kExposureStepsPerUs;
   }
+}
+
+// About how long ago its source got the oldest train that is not on storage.
+Duration Frontend::unsaved_for() {
+  Instant oldest = host_.now();
+  for (const auto& [block, fragment] : buffer_.present()) {
+    oldest = std::min(oldest, fragment->since);
+  }
+  if (const auto train = buffer_.anteroom().oldest()) {
+    oldest = std::min(oldest, buffer_.anteroom().since(*train));
+  }
+  const auto unbuffered = static_cast<Duration::rep>(digitizer_.on_their_way().size());
+  return host_.now() - oldest + buffer_.period() * unbuffered +
+         (cutter_.uncut() != 0 ? BlockCutter::kLongestWait : 0ns) +
+         (digitizer_.has_backlog() ? config_.detector.buffer : 0ns);
 }
 
 // While the verdict of a stored train waits for the control nodes, a late front-end may begin

@@ -23,6 +23,8 @@ class Frontend : public Node {
   void on_link(NodeId peer, bool up) override;
   Duration on_tick() override;
   void on_roster() override { dispatcher_.set_builders(config_.hall.builders); }
+  // A detector that sends series keeps the images that are not taken. No other does.
+  void set_draining(bool draining) override { digitizer_.set_taking_images(!draining); }
   void describe(nlohmann::json& status) override;
 
  private:
@@ -35,6 +37,7 @@ class Frontend : public Node {
   void on_command(const Command& command);
   void forget_closed(CatalogChange change);
   [[nodiscard]] Duration until_tending() const;
+  [[nodiscard]] Duration unsaved_for();
   void fill(Report& report);
   [[nodiscard]] bool overloaded();
 

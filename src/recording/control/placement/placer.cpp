@@ -67,11 +67,6 @@ bool has_room_for_shares(RangeKey range, const Run& run, StorageSet stuck, const
          trains_in(run, range) * share * stuck.size();
 }
 
-// The nodes on which it last settled.
-StorageSet keepers_of(const Placement& placement) {
-  return placement.settled() || !placement.former ? placement.nodes : placement.former->nodes;
-}
-
 bool can_spare(const Protection& laid_out_for, StorageSet nodes, StorageSet gone) {
   return Margin::of_layouts(laid_out_for, laid_out_for, nodes, gone).meets({});
 }
@@ -155,7 +150,7 @@ bool Placer::is_hopeless(RangeKey range, const Storages& storages) const {
   if (placement == nullptr || !placement->sealed || placement->is_freed() || range.is_constants()) {
     return false;
   }
-  const StorageSet keepers = keepers_of(*placement);
+  const StorageSet keepers = placement->keepers();
   const StorageSet gone = keepers & storages.dead;
   if (gone.empty()) return false;
   const RunSettings then = rule_of(*keeper_.catalog().find(range.run), *placement);
@@ -218,7 +213,7 @@ void Placer::consider(RangeKey range, Scan& scan) {
   std::optional<Place> place = next_place(range, run, scan.rule, placement, scan.storages);
   if (!place) return;
   if (placement.sealed) {
-    const StorageSet keepers = keepers_of(placement);
+    const StorageSet keepers = placement.keepers();
     place->degraded = !(keepers & scan.storages.dead).empty() ||
                       !can_stand_for(scan.rule, keepers, place->nodes) ||
                       !is_laid_out_for(scan.rule, run, placement);
@@ -233,6 +228,7 @@ Placer::Storages Placer::classify() {
       .working = view_.working_storage(),
       .dead = StorageSet::first(StorageSet::kCapacity) - StorageSet::first(config_.hall.storage)};
   storages.lost = storages.dead;
+  storages.away = absent_.nodes(keeper_.catalog().roster());
   storages.full = view_.full_storage();
   for (const auto& [node, patient] : health_.patients()) storages.slow.insert(node);
   storages.leaving = view_.draining_storage() - storages.working;
@@ -279,6 +275,9 @@ Placer::Storages Placer::classify() {
 std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const RunSettings& rule,
                                         const Placement& placement, Storages storages) {
   if (std::optional<Place> place = return_to_former(range, placement, storages)) return place;
+  if (awaits_return(run, range, storages.away, storages.expected | storages.leaving)) {
+    return std::nullopt;
+  }
   // Slow nodes must stand in for one that cannot write, if there are too few others.
   if (!storages.choked.empty() &&
       !meets_floor(rule, storages.working - storages.slow - storages.choked)) {

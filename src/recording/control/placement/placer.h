@@ -9,6 +9,7 @@
 #include "catalog/homes.h"
 #include "control/hall_view.h"
 #include "control/log/catalog_keeper.h"
+#include "control/placement/absent_storage.h"
 #include "control/placement/evening_out.h"
 #include "control/placement/piece_finder.h"
 #include "control/placement/worklist.h"
@@ -27,13 +28,14 @@ namespace trainline {
 class Placer {
  public:
   Placer(Host& host, const Config& config, const HallView& view, const StorageHealth& health,
-         CatalogKeeper& keeper, ReadingsWriter& readings)
+         CatalogKeeper& keeper, ReadingsWriter& readings, const AbsentStorage& absent)
       : host_(host),
         config_(config),
         view_(view),
         health_(health),
         keeper_(keeper),
-        readings_(readings) {}
+        readings_(readings),
+ absent_(absent) {}
 
   void on_command(const Command& command);
   void on_message(NodeId from, const Message& message) { finder_.on_message(from, message); }
@@ -52,6 +54,7 @@ class Placer {
     StorageSet dead;      // Or no longer in the hall.
     StorageSet lost;      // Dead for so long that nothing waits for them.
     StorageSet leaving;   // Draining, and not needed.
+    StorageSet away;      // Stopped on purpose, and expected back. They may also be `dead`.
     StorageSet blocked;
     StorageSet full;
     StorageSet choked;  // Full, and so unable to get pieces or to seal.
@@ -111,6 +114,7 @@ class Placer {
   const StorageHealth& health_;
   CatalogKeeper& keeper_;
   ReadingsWriter& readings_;
+  const AbsentStorage& absent_;
   std::map<RangeKey, Instant> placed_at_;  // For ranges that have not settled.
   std::map<RangeKey, Instant> proposed_at_;
   std::map<RangeKey, Instant> held_at_;  // The latest Hold of constants that have not settled.

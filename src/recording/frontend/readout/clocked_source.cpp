@@ -6,12 +6,12 @@
 
 namespace trainline {
 
-ClockedSource::ClockedSource(Host& host, const DetectorConfig& detector, FrameMaker& maker)
+ClockedSource::ClockedSource(Host& host, const DetectorConfig& detector, FrameMaker& maker, bool went_on)
     : host_(host),
       detector_(detector),
       group_(detector),
       maker_(maker),
-      born_(detector.beat.train_at(host.wall())) {}
+      born_(went_on ? TrainId{} : detector.beat.train_at(host.wall())) {}
 
 void ClockedSource::start(Intake& intake, const Demand& demand) {
   intake_ = &intake;

@@ -13,10 +13,11 @@ namespace trainline {
 
 // Makes a frame maker behave like hardware whose triggers follow the hall's time. It delivers each
 // train that is in demand as the clock triggers it. After a pause it still has the trains of the
-// last `buffer_s`, but it has none from before this process began.
+// last `buffer_s`, but it has none from before this process began, unless it `went_on` through a
+// restart that was planned.
 class ClockedSource final : public Source {
  public:
-  ClockedSource(Host& host, const DetectorConfig& detector, FrameMaker& maker);
+  ClockedSource(Host& host, const DetectorConfig& detector, FrameMaker& maker, bool went_on = false);
 
   void start(Intake& intake, const Demand& demand) override;
   Duration on_tick() override;

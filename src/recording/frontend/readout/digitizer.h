@@ -73,6 +73,8 @@ class Digitizer {
   [[nodiscard]] bool behind() const { return state_.behind; }
   [[nodiscard]] bool shedding() const { return state_.shedding; }
   [[nodiscard]] bool stalled() const { return state_.stalled; }
+  [[nodiscard]] bool has_backlog() const { return state_.has_backlog || state_.behind; }
+  void set_taking_images(bool takes) { takes_images_ = takes; }
   // A builder says that most front-ends are pressed.
   void note_overload() { overloaded_at_ = host_.now(); }
 
@@ -199,6 +201,7 @@ class Digitizer {
   std::string last_fault_;
   Instant last_fault_at_{};
   std::optional<SeriesIntake> series_;  // It takes the place of all that orders IDs.
+  bool takes_images_ = true;
   Probation probation_;
   EncodingQueue encoding_;
   FrameIntake intake_;

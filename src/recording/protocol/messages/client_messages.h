@@ -68,6 +68,12 @@ struct Reply {
 // The node reads the hall's nodes and hosts from its file again. Its status tells the outcome.
 struct ReloadRequest {};
 
+// The node hands its work over and starts afresh, if it is still the process whose status gave this
+// "life". Its status tells the outcome.
+struct RestartRequest {
+  std::uint64_t life = 0;
+};
+
 // An operator's order to a node. A storage node passes it on to the builders.
 struct Drain {
   bool draining = true;

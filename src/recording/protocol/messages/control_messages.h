@@ -57,6 +57,9 @@ struct ControlBeat {
   WallTime asked_at{};  // The report's own time.
 };
 
+// A storage node's last word when it is stopped on purpose. A control node answers with the same.
+struct Farewell {};
+
 // Asks for a Reply once storage nodes' disks have this change. A control node passes it on to them.
 struct CopyRequest {
   std::uint64_t request = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -39,6 +40,7 @@ struct ControlReport {
   bool hears_no_storage = false;
   bool half_deaf = false;            // It hears no front-end, or no builder.
   std::uint64_t roster_in_file = 0;  // Its fingerprint.
+  std::map<unsigned, Duration> expected_back;  // As in AbsentStorage.
 };
 
 // Every node's heartbeat to every control node.

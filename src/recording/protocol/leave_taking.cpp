@@ -1,4 +1,4 @@
-#include "protocol/departure.h"
+#include "protocol/leave_taking.h"
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
@@ -19,21 +19,21 @@ constexpr Duration kTimeToStart = 750ms;
 
 }  // namespace
 
-Departure::Departure(Host& host, const Config& config, Node& node, Hooks hooks)
+LeaveTaking::LeaveTaking(Host& host, const Config& config, Node& node, Hooks hooks)
     : host_(host),
       config_(config),
       node_(node),
       hooks_(std::move(hooks)),
       life_(host.wall().time_since_epoch().count()) {}
 
-void Departure::stop() {
+void LeaveTaking::stop() {
   const bool was_restarting = std::exchange(end_.restarts, false);
   if (phase_ == Phase::serving || (phase_ == Phase::handing_over && was_restarting)) {
     enter(Phase::handing_over);
   }
 }
 
-void Departure::receive(const RestartRequest& request) {
+void LeaveTaking::receive(const RestartRequest& request) {
   if (request.life != life_ || phase_ != Phase::serving) return;
   refusal_ = hooks_.objection_to_restart();
   if (!refusal_.empty()) return spdlog::warn("does not restart: {}", refusal_);
@@ -41,7 +41,7 @@ void Departure::receive(const RestartRequest& request) {
   enter(Phase::handing_over);
 }
 
-void Departure::on_message(NodeId from, const Message& message, const Bytes& payload) {
+void LeaveTaking::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (const auto* request = std::get_if<RestartRequest>(&message)) return receive(*request);
   if (phase_ >= Phase::farewell) {
     if (std::holds_alternative<Farewell>(message)) unaware_.erase(from);
@@ -54,7 +54,7 @@ void Departure::on_message(NodeId from, const Message& message, const Bytes& pay
   node_.on_message(from, message, payload);
 }
 
-void Departure::on_link(NodeId peer, bool up) {
+void LeaveTaking::on_link(NodeId peer, bool up) {
   unaware_.erase(peer);
   if (phase_ >= Phase::farewell) return;
   node_.on_link(peer, up);
@@ -64,7 +64,7 @@ void Departure::on_link(NodeId peer, bool up) {
   if (up && phase_ == Phase::handing_over) host_.send(peer, Drain{});
 }
 
-Duration Departure::on_tick() {
+Duration LeaveTaking::on_tick() {
   if (phase_ == Phase::serving) return node_.on_tick();
   if (phase_ == Phase::handing_over) hand_over();
   if (phase_ == Phase::farewell && (unaware_.empty() || waited() > kFarewellWithin)) {
@@ -75,20 +75,20 @@ Duration Departure::on_tick() {
                                    : std::min(node_.on_tick(), kLookWhileLeaving);
 }
 
-void Departure::set_draining(bool draining) {
+void LeaveTaking::set_draining(bool draining) {
   is_draining_ = draining;
   node_.set_draining(draining);
   if (phase_ == Phase::handing_over) turn_work_away();
 }
 
-void Departure::describe(nlohmann::json& status) {
+void LeaveTaking::describe(nlohmann::json& status) {
   node_.describe(status);
   status["life"] = std::to_string(life_);
   status["leaving"] = phase_ != Phase::serving;
   if (!refusal_.empty()) status["restart_refusal"] = refusal_;
 }
 
-void Departure::enter(Phase phase) {
+void LeaveTaking::enter(Phase phase) {
   phase_ = phase;
   since_ = host_.now();
   if (phase <= Phase::handing_over) turn_work_away();
@@ -96,13 +96,13 @@ void Departure::enter(Phase phase) {
 }
 
 // A storage node that really drained would give its files away.
-void Departure::turn_work_away() {
+void LeaveTaking::turn_work_away() {
   const bool draining = is_draining_ || phase_ != Phase::serving;
   if (role_ == Role::builder || role_ == Role::frontend) node_.set_draining(draining);
   for (const NodeId sender : senders_) host_.send(sender, Drain{draining});
 }
 
-void Departure::hand_over() {
+void LeaveTaking::hand_over() {
   std::string left = what_is_left();
   if (left.empty()) return say_farewell();
   if (end_.restarts) {
@@ -120,7 +120,7 @@ void Departure::hand_over() {
   }
 }
 
-std::string Departure::what_is_left() {
+std::string LeaveTaking::what_is_left() {
   if (role_ == Role::storage) {
     const bool is_quiet = host_.now() - piece_came_at_ > config_.recovery.takeover;
     return is_quiet ? "" : "the builders still need it for new trains";
@@ -132,7 +132,7 @@ std::string Departure::what_is_left() {
   return status.value("drained", false) ? "" : "it has trains that are not saved";
 }
 
-std::string Departure::what_frontend_has_left(const nlohmann::json& status) {
+std::string LeaveTaking::what_frontend_has_left(const nlohmann::json& status) {
   const bool is_in_run = status.contains("unsaved_s");
   end_.source_goes_on = is_in_run || end_.restarts;
   if (!is_in_run) return {};
@@ -149,7 +149,7 @@ std::string Departure::what_frontend_has_left(const nlohmann::json& status) {
       to_seconds(unsaved));
 }
 
-void Departure::say_farewell() {
+void LeaveTaking::say_farewell() {
   enter(Phase::farewell);
   for (unsigned index = 0; role_ == Role::storage && index < config_.hall.control; ++index) {
     if (!host_.linked(control_node(index))) continue;
@@ -158,7 +158,7 @@ void Departure::say_farewell() {
   }
 }
 
-bool Departure::has_control() const {
+bool LeaveTaking::has_control() const {
   for (unsigned index = 0; index < config_.hall.control; ++index) {
     if (host_.linked(control_node(index))) return true;
   }

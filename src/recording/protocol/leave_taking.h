@@ -21,7 +21,7 @@ namespace trainline {
 //
 // Nothing saved depends on any of it. A stop goes ahead after `kStopWithin` whatever is left, and a
 // restart is called off instead. See docs/operations/restarting.md.
-class Departure final : public NodeWrapper {
+class LeaveTaking final : public NodeWrapper {
  public:
   static constexpr Duration kStopWithin = 3s;
   static constexpr Duration kRestartWithin = 15s;
@@ -36,7 +36,7 @@ class Departure final : public NodeWrapper {
     std::function<void(End)> end;  // Ends the process, after it has returned.
   };
 
-  Departure(Host& host, const Config& config, Node& node, Hooks hooks);
+  LeaveTaking(Host& host, const Config& config, Node& node, Hooks hooks);
 
   // It takes the place of a restart that is under way.
   void stop();
