@@ -12,8 +12,9 @@ namespace {
 
 constexpr Duration kLookWhileLeaving = 20ms;
 constexpr Duration kFarewellWithin = 500ms;
-// By then a front-end has noticed if the whole hall is stopping.
-constexpr Duration kLeastWaitInRun = 200ms;
+// A front-end also waits for the trains of this time. So it notices if the hall saves none, or is
+// stopping as a whole.
+constexpr Duration kWatchInRun = 200ms;
 // What it leaves of `buffer_s` for the next process to start, and to get to the trains.
 constexpr Duration kTimeToStart = 750ms;
 
@@ -137,7 +138,7 @@ std::string LeaveTaking::what_frontend_has_left(const nlohmann::json& status) {
   end_.source_goes_on = is_in_run || end_.restarts;
   if (!is_in_run) return {};
   const Duration unsaved = from_seconds(status.at("unsaved_s").get<double>());
-  if (waited() < std::max(unsaved, kLeastWaitInRun)) return "it has trains that are not saved";
+  if (waited() < unsaved + kWatchInRun) return "it has trains that are not saved";
   if (!config_.detector.keeps_trains_in_restart()) {
     return end_.restarts ? "a run is open, and its detector's frames would be lost meanwhile" : "";
   }

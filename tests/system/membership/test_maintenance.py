@@ -11,10 +11,11 @@ from trainline_check.rig.processes import processes
 from trainline_check.rig.waiting import paths_in, wait_for
 
 ROLES = ["builder", "storage", "control"]
+NOT_AWAITED = "[recovery]\nreturn_within_s = 0\n"  # For a node that is stopped for good.
 
 
-def start(rig):
-    return rig.start(apart=["frontend-0"])
+def start(rig, toml=""):
+    return rig.start(rig.spec(extra_toml=toml), apart=["frontend-0"])
 
 
 def stop(hall, node):
@@ -66,7 +67,7 @@ def test_one_node_of_each_kind_is_replaced_with_an_empty_folder(rig):
 
 
 def test_the_others_take_over_from_a_storage_node_that_is_stopped(rig):
-    hall = start(rig)
+    hall = start(rig, NOT_AWAITED)
     run = hall.record()
     await_trains(run, 40)
     stop(hall, "storage-3")
@@ -96,7 +97,7 @@ def test_a_node_that_was_configured_but_never_started_joins_a_run(rig, node):
     "more", [{"builders": 1, "storage": 1, "control": 2}, {"builders": -1, "storage": -1}], ids=str
 )
 def test_the_counts_of_nodes_change_between_runs(rig, more):
-    hall = rig.start()
+    hall = rig.start(rig.spec(extra_toml=NOT_AWAITED))
     old = hall.record(seconds=3)
     old.wait()
     counts = {key: getattr(hall.spec, key) + step for key, step in more.items()}

@@ -2,11 +2,17 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <ranges>
 
 #include "catalog/margin.h"
 
 namespace trainline {
+namespace {
+
+constexpr Duration kPassedOnWithin = 1s;
+
+}  // namespace
 
 // One that is unwell or draining is more likely stopped for good.
 void AbsentStorage::on_farewell(NodeId node) {
@@ -21,7 +27,12 @@ void AbsentStorage::on_farewell(NodeId node) {
 
 void AbsentStorage::on_report(NodeId node, const Report& report) {
   if (node.role == Role::storage) left_at_.erase(node.index);
-  if (node.role != Role::control) return;
+  if (node.role != Role::control || !config_.has(node)) return;
+  // It would have taken this node's word by now, unless it has heard from the absent one since.
+  std::erase_if(left_at_, [&](const auto& it) {
+    return !report.control.expected_back.contains(it.first) &&
+           host_.now() - std::max(it.second, view_.peer(node).came_up) > kPassedOnWithin;
+  });
   for (const auto& [index, away] : report.control.expected_back) {
     const NodeId absent = storage_node(index);
     if (config_.has(absent) && (!view_.peer(absent).reported || view_.silence(absent) > away)) {
