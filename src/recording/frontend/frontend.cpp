@@ -134,9 +134,6 @@ Duration Frontend::unsaved_for() {
   for (const auto& [block, fragment] : buffer_.present()) {
     oldest = std::min(oldest, fragment->since);
   }
-  if (const auto train = buffer_.anteroom().oldest()) {
-    oldest = std::min(oldest, buffer_.anteroom().since(*train));
-  }
   const auto unbuffered = static_cast<Duration::rep>(digitizer_.on_their_way().size());
   return host_.now() - oldest + buffer_.period() * unbuffered +
          (cutter_.uncut() != 0 ? BlockCutter::kLongestWait : 0ns) +
