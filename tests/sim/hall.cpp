@@ -114,9 +114,10 @@ std::unique_ptr<Node> Hall::make_node(Process& process) {
     case Role::frontend:
       return std::make_unique<Frontend>(
           process, config,
-          Feed{plan.source_for
-                   ? plan.source_for(process)
-                   : std::make_unique<ClockedSource>(process, config.detector, modules[index], std::exchange(process.machine().source_went_on, false)),
+          Feed{plan.source_for ? plan.source_for(process)
+                               : std::make_unique<ClockedSource>(
+                                     process, config.detector, modules[index],
+                                     std::exchange(process.machine().source_went_on, false)),
                [&process](Action task) { process.after({}, std::move(task)); }});
     case Role::builder:
       return std::make_unique<Builder>(process, config,

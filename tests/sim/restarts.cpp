@@ -12,8 +12,8 @@ class Departing final : public NodeWrapper {
   Departing(Hall& hall, Process& process, std::unique_ptr<Node> node)
       : node_(std::move(node)),
         leave_(process, hall.config, *node_,
-                   {.objection_to_restart = [] { return std::string(); },
-                    .end = [&hall, &process](LeaveTaking::End how) { end(hall, process, how); }}) {
+               {.objection_to_restart = [] { return std::string(); },
+                .end = [&hall, &process](LeaveTaking::End how) { end(hall, process, how); }}) {
     process.machine().terminate = [this] { leave_.stop(); };
   }
 

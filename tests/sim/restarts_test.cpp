@@ -76,9 +76,8 @@ class Restarts : public Script {
     return run;
   }
   static std::size_t ranges_on(const trainline::Run& run, NodeId node) {
-    return std::ranges::count_if(run.placements, [&](const auto& it) {
-      return it.second.nodes.contains(node.index);
-    });
+    return std::ranges::count_if(
+        run.placements, [&](const auto& it) { return it.second.nodes.contains(node.index); });
   }
   static std::uint64_t moves_of(const trainline::Run& run) {
     std::uint64_t moves = 0;

@@ -24,9 +24,9 @@ struct NetworkConfig {
 };
 
 struct RecoveryConfig {
-  Duration takeover = 300ms;    // Without progress, a train or piece goes to another node.
-  Duration patience = 45s;      // A train that cannot be stored for this long is given up.
-  Duration repair_after = 10s;  // A storage node that is silent for this long loses its share.
+  Duration takeover = 300ms;      // Without progress, a train or piece goes to another node.
+  Duration patience = 45s;        // A train that cannot be stored for this long is given up.
+  Duration repair_after = 10s;    // A storage node that is silent for this long loses its share.
   Duration return_within = 600s;  // The same for one that was stopped on purpose.
   std::uint64_t scrub_bytes_per_s = 50'000'000;
 };

@@ -41,8 +41,8 @@ Rank rank_needed_for(const Message& message) {
   if (const auto* propose = std::get_if<Propose>(&message)) {
     return rank_needed_to_propose(propose->commands);
   }
-  if (is_any_of<StartRequest, StopRequest, TuningRequest, RecoverRequest, ReloadRequest, RestartRequest, PieceOffer,
-                PieceData, PieceCancel>(message))
+  if (is_any_of<StartRequest, StopRequest, TuningRequest, RecoverRequest, ReloadRequest,
+                RestartRequest, PieceOffer, PieceData, PieceCancel>(message))
     return Rank::operator_;
   if (const auto* wish = std::get_if<StreamWish>(&message)) {
     return wish->group.starts_with(kObserversGroup) ? Rank::observer : Rank::operator_;

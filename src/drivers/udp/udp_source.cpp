@@ -54,7 +54,7 @@ class UdpSource final : public Source {
  public:
   UdpSource(const Config& config, unsigned module, std::function<bool()> goes_on)
       : detector_(config.detector),
- goes_on_(std::move(goes_on)),
+        goes_on_(std::move(goes_on)),
         settings_(IntakeSettings::of(config, module)),
         guard_(config),
         sorter_(detector_, module, [this](const PacketSorter::Train& train) { deliver(train); }) {
@@ -335,7 +335,8 @@ class UdpSource final : public Source {
 
 }  // namespace
 
-std::unique_ptr<Source> open_udp_source(const Config& config, unsigned module, std::function<bool()> goes_on) {
+std::unique_ptr<Source> open_udp_source(const Config& config, unsigned module,
+                                        std::function<bool()> goes_on) {
   return std::make_unique<UdpSource>(config, module, std::move(goes_on));
 }
 

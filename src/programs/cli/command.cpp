@@ -42,7 +42,8 @@ bool changes_the_hall(const CLI::App* command) {
                                  "up",
                                  "down",
                                  "reload",
-                                 "drain", "restart",
+                                 "drain",
+                                 "restart",
                                  "recover"};
   return std::ranges::any_of(kChanging, [name = full_name(command)](const char* it) {
     return name == std::string("trainline ") + it;

@@ -37,20 +37,20 @@ Exit restart(const Invocation& invocation, const std::vector<std::string>& names
   const std::vector<NodeId> nodes = nodes_to_restart(config, names);
   require_operator(config);
   require_own_hall(config);
-  const RestartReport report = restart_in_turn(
-      config, nodes,
-      {.ask =
-           [&](std::vector<NodeId> asked, std::optional<Message> order) {
-             return query_status(config, {.nodes = std::move(asked),
-                                          .patience = kAnswersRestartWithin,
-                                          .order = std::move(order)});
-           },
-       .wait = [](Duration time) { std::this_thread::sleep_for(time); },
-       .now = [] { return std::chrono::steady_clock::now(); },
-       .tell =
-           [&](const std::string& sentence) {
-             if (!invocation.json) print_now(sentence + "\n");
-           }});
+  const RestartReport report =
+      restart_in_turn(config, nodes,
+                      {.ask =
+                           [&](std::vector<NodeId> asked, std::optional<Message> order) {
+                             return query_status(config, {.nodes = std::move(asked),
+                                                          .patience = kAnswersRestartWithin,
+                                                          .order = std::move(order)});
+                           },
+                       .wait = [](Duration time) { std::this_thread::sleep_for(time); },
+                       .now = [] { return std::chrono::steady_clock::now(); },
+                       .tell =
+                           [&](const std::string& sentence) {
+                             if (!invocation.json) print_now(sentence + "\n");
+                           }});
   if (invocation.json) {
     print_json_line({{"restarted", node_names(report.restarted)},
                      {"down", node_names(report.down)},

@@ -40,7 +40,8 @@ AfterServing serve_with_log(const Config& config, NodeId self) {
   const LogFile log(config.node_dir(self) / "node.log");
   spdlog::info("{} starts as process {}", node_name(self), ::getpid());
   try {
-    const AfterServing next = serve_role(with_port_share_for(with_buffer_for(config, self), self), self);
+    const AfterServing next =
+        serve_role(with_port_share_for(with_buffer_for(config, self), self), self);
     spdlog::info("{} {}", node_name(self), next == AfterServing::restart ? "restarts" : "stops");
     return next;
   } catch (const std::exception& error) {

@@ -40,8 +40,8 @@ std::string objection_to_rebirth(const Config& config, NodeId self, const Keys& 
   try {
     const Config next = load_config(config.file);
     if (!next.has(self)) return "its file no longer has it";
-    if (keys_of_whole_hall(next) != keys ||
-        next.hall.data_dir != config.hall.data_dir || spans_hosts(next) != spans_hosts(config)) {
+    if (keys_of_whole_hall(next) != keys || next.hall.data_dir != config.hall.data_dir ||
+        spans_hosts(next) != spans_hosts(config)) {
       return "its file has changes that take effect only while the hall is down";
     }
     // The others' inputs take too long to read beside their trains.

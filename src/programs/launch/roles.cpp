@@ -156,11 +156,11 @@ struct StopSignals {
 void serve(SocketHost& host, LeaveTaking::End& end, Node&& role) {
   const Config& config = host.config();
   LeaveTaking leave(host, config, role,
-                      {.objection_to_restart = rebirth_check(config, host.self()),
-                       .end = [&](LeaveTaking::End how) {
-                         end = how;
-                         host.stop();
-                       }});
+                    {.objection_to_restart = rebirth_check(config, host.self()),
+                     .end = [&](LeaveTaking::End how) {
+                       end = how;
+                       host.stop();
+                     }});
   Upkeep node(host, config, leave);
   const MetricsServer metrics(config, host.self(), host, node);
   boost::asio::signal_set signals(host.context(), SIGTERM, SIGINT);
@@ -232,7 +232,8 @@ AfterServing serve_role(const Config& config, NodeId self) {
       }
       SocketHost host(config, self);
       if (maker) {
-        source = std::make_unique<ClockedSource>(host, config.detector, *maker, take_note_that_source_went_on(config, self));
+        source = std::make_unique<ClockedSource>(host, config.detector, *maker,
+                                                 take_note_that_source_went_on(config, self));
       }
       Feed feed{std::move(source), [&host](auto task) { host.post(std::move(task)); }};
       serve(host, end, Frontend(host, host.config(), std::move(feed)));
@@ -274,7 +275,8 @@ AfterServing serve_role(const Config& config, NodeId self) {
     case Role::client:
       throw ConfigError(fmt::format("{} cannot be run as a node", node_name(self)));
   }
-  return end.restarts && !StopSignals::lasting().give_up() ? AfterServing::restart : AfterServing::stop;
+  return end.restarts && !StopSignals::lasting().give_up() ? AfterServing::restart
+                                                           : AfterServing::stop;
 }
 
 }  // namespace trainline

@@ -268,7 +268,7 @@ void Control::send_report() {
                   .hears_no_storage = view_.up(Role::storage).empty(),
                   .half_deaf = view_.up(Role::frontend).empty() || view_.up(Role::builder).empty(),
                   .roster_in_file = roster_.in_file(),
-.expected_back = absent_.expected_back()},
+                  .expected_back = absent_.expected_back()},
       .vitals = vitals_.read(!keeper_.catalog().open_runs().empty())};
   for (unsigned index = 0; index < config_.hall.control; ++index) {
     host_.send(control_node(index), report);

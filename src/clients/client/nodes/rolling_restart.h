@@ -24,7 +24,7 @@ struct RestartReport {
   // Those that could not be restarted without a loss while a run was open, and all from the one at
   // which it stopped.
   std::vector<NodeId> left;
-  std::string stopped_because;  // Empty if it went through all.
+  std::string stopped_because;   // Empty if it went through all.
   bool has_lost_a_node = false;  // One that it restarted did not come back.
 };
 

@@ -62,9 +62,9 @@ void AbsentStorage::add_warnings(const Roster& roster, std::vector<std::string>&
   const StorageSet awaited = nodes(roster);
   for (const auto& [index, away] : expected_back()) {
     if (!awaited.contains(index) || away < HallView::kGrace) continue;
-    warnings.push_back(
-        fmt::format("{} was stopped on purpose, so its share is not rebuilt for another {:.0f} s",
-                    node_name(storage_node(index)), to_seconds(config_.recovery.return_within - away)));
+    warnings.push_back(fmt::format(
+        "{} was stopped on purpose, so its share is not rebuilt for another {:.0f} s",
+        node_name(storage_node(index)), to_seconds(config_.recovery.return_within - away)));
   }
 }
 

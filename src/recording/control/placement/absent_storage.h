@@ -35,9 +35,9 @@ class AbsentStorage {
   std::map<unsigned, Instant> left_at_;
 };
 
-// Whether a range is to stay where it is until the nodes in `away` are back. It does not once it has
-// lost another node too, unless it could not be rebuilt without them. `at_hand` are the nodes that
-// work, or have only just stopped.
+// Whether a range is to stay where it is until the nodes in `away` are back. It does not once it
+// has lost another node too, unless it could not be rebuilt without them. `at_hand` are the nodes
+// that work, or have only just stopped.
 bool awaits_return(const Run& run, RangeKey range, StorageSet away, StorageSet at_hand);
 
 }  // namespace trainline

@@ -35,7 +35,7 @@ class Placer {
         health_(health),
         keeper_(keeper),
         readings_(readings),
- absent_(absent) {}
+        absent_(absent) {}
 
   void on_command(const Command& command);
   void on_message(NodeId from, const Message& message) { finder_.on_message(from, message); }

@@ -6,7 +6,8 @@
 
 namespace trainline {
 
-ClockedSource::ClockedSource(Host& host, const DetectorConfig& detector, FrameMaker& maker, bool went_on)
+ClockedSource::ClockedSource(Host& host, const DetectorConfig& detector, FrameMaker& maker,
+                             bool went_on)
     : host_(host),
       detector_(detector),
       group_(detector),

@@ -17,7 +17,8 @@ namespace trainline {
 // restart that was planned.
 class ClockedSource final : public Source {
  public:
-  ClockedSource(Host& host, const DetectorConfig& detector, FrameMaker& maker, bool went_on = false);
+  ClockedSource(Host& host, const DetectorConfig& detector, FrameMaker& maker,
+                bool went_on = false);
 
   void start(Intake& intake, const Demand& demand) override;
   Duration on_tick() override;

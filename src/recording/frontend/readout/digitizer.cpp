@@ -133,7 +133,8 @@ Duration Digitizer::advance() {
 // It takes no more than can be encoded and kept, since the detector can keep the rest.
 Duration Digitizer::take_images(SeriesIntake& series) {
   const std::size_t fitting = (std::min(buffer_.free_slots(), buffer_.slots()) + 1) / 2;
-  const std::size_t room = takes_images_ ? fitting - std::min(fitting, encoding_.trains().size()) : 0;
+  const std::size_t room =
+      takes_images_ ? fitting - std::min(fitting, encoding_.trains().size()) : 0;
   for (auto& [key, train, arrived, is_time_doubtful] :
        series.advance(*source_, room, {host_.now(), clock_.now()})) {
     take_into_run(

@@ -38,8 +38,8 @@ struct Vitals {
 struct ControlReport {
   Stamp log_end;  // The last entry that it has read.
   bool hears_no_storage = false;
-  bool half_deaf = false;            // It hears no front-end, or no builder.
-  std::uint64_t roster_in_file = 0;  // Its fingerprint.
+  bool half_deaf = false;                      // It hears no front-end, or no builder.
+  std::uint64_t roster_in_file = 0;            // Its fingerprint.
   std::map<unsigned, Duration> expected_back;  // As in AbsentStorage.
 };
 
