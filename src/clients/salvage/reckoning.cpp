@@ -55,7 +55,7 @@ void learn_digests(Verdict& verdict, ModuleSet missing, const Attempt& attempt,
       sizes[part.index] = info.digest.size;
     }
   }
-  if (!rebuild_pieces(modules, sizes, parity)) return;
+  if (!rebuild_pieces(modules, sizes, parity, verdict.parity_is_copy)) return;
   for (const unsigned module : missing.members()) {
     if (const std::optional<std::size_t> size = unpadded_bytes(modules[module].span())) {
       verdict.pieces[module] = digest_of(modules[module].slice(0, *size));
@@ -69,6 +69,7 @@ Verdict given_by(const Attempt& attempt, const Verdict* decided, unsigned module
   const PieceInfo& last = attempt.rbegin()->second;  // Parity, if it has any.
   Verdict verdict{.train = last.key.train, .attempt = last.key.attempt, .frames = last.frames};
   verdict.pieces.resize(modules);
+  verdict.parity_is_copy = last.parity_is_copy;
   ModuleSet covered = ModuleSet::first(modules);
   if (last.key.part.kind == Part::Kind::parity) covered = covered & last.modules;
   unsigned rows = 0;

@@ -268,6 +268,7 @@ void Attempt::give_verdict(const Layout& layout) {
               .pieces = std::vector<Digest>(shape_.modules),
               .layout = layout,
               .block = {trains(), stored_as_, std::move(gaps)}};
+  verdict_.parity_is_copy = Delivery::makes_copies(shape_);
   for (const unsigned module : whole_.members()) {
     const BlockAssembly::Whole& piece = assembly_->piece(module);
     verdict_.pieces[module] = {static_cast<std::uint32_t>(piece.bytes.size()), piece.crc};

@@ -183,7 +183,8 @@ PieceInfo Verdict::info(RangeKey range, Part part, Digest digest) const {
           .modules = part.kind == Part::Kind::parity ? present() : ModuleSet{},
           .triggered_at = triggered_at,
           .out_of_step = out_of_step,
-          .block = block};
+          .block = block,
+          .parity_is_copy = parity_is_copy};
 }
 
 bool Verdict::has(const std::vector<Part>& parts) const {

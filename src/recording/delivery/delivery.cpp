@@ -345,7 +345,8 @@ void Delivery::offer(unsigned node, Part part, Outgoing& piece) {
       .modules = part.kind == Part::Kind::parity && piece.whole ? present_.value() : ModuleSet{},
       .triggered_at = triggered_at_,
       .out_of_step = out_of_step_,
-      .block = block_};
+      .block = block_,
+      .parity_is_copy = makes_copies(settings_.shape)};
   context_.sender.offer(node, {info, max_piece_, piece.whole}, piece.bytes);
 }
 
@@ -357,9 +358,25 @@ std::vector<Bytes> Delivery::module_bytes() const {
   return modules;
 }
 
+// A row is whole only once it is known which modules it covers.
+void Delivery::extend_copies() {
+  const auto found = pieces_.find(module_part(0));
+  if (found == pieces_.end()) return;
+  const Outgoing& original = found->second;
+  for (unsigned row = 0; row < layouts_.back().parity.size(); ++row) {
+    Outgoing& copy = pieces_[parity_part(row)];
+    if (copy.whole || (!present_ && copy.bytes.size() == original.bytes.size())) continue;
+    copy.bytes = original.bytes;
+    copy.crc = original.crc;
+    copy.whole = present_.has_value();
+    pass_on(parity_part(row), copy);
+  }
+}
+
 // Parity goes as far as the shortest piece that is still growing.
 void Delivery::extend_parity() {
   if (making_parity_ || layouts_.empty() || (held_back_ && !present_)) return;
+  if (makes_copies(settings_.shape)) return extend_copies();
   std::size_t end = SIZE_MAX;
   const ModuleSet expected = ModuleSet::first(settings_.shape.modules) - withdrawn_;
   for (const unsigned module : present_.value_or(expected).members()) {

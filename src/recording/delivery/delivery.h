@@ -33,6 +33,9 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   Delivery(const Context& context, const RunSettings& settings, PieceKey first,
            std::optional<std::size_t> piece_bytes = std::nullopt);
 
+  // Whether the rows of parity are plain copies of the piece.
+  [[nodiscard]] static bool makes_copies(const Shape& shape) { return shape.modules == 1; }
+
   // A module's piece has grown. `crc` counts once it is whole.
   void grow(unsigned module, Bytes so_far, std::uint32_t crc, bool whole);
   // Before any piece is offered: they hold fewer frames than the train.
@@ -110,6 +113,7 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   [[nodiscard]] std::size_t step_bytes() const;
   void pass_on(Part part, Outgoing& piece);
   void extend_parity();
+  void extend_copies();
   [[nodiscard]] std::vector<Bytes> module_bytes() const;
 
   Context context_;

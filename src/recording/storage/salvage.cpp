@@ -24,7 +24,7 @@ RangeReader::Pieces rebuild(const SalvageRequest& request, const RangeReader::Pi
   std::vector<std::uint32_t> sizes;
   for (const Digest& digest : verdict.pieces) sizes.push_back(digest.size);
   RangeReader::Pieces made;
-  if (!rebuild_pieces(modules, sizes, parity)) return made;
+  if (!rebuild_pieces(modules, sizes, parity, verdict.parity_is_copy)) return made;
   for (const Part part : request.wanted) {
     const Bytes& padded = modules.at(part.index);
     if (const std::optional<std::size_t> size = unpadded_bytes(padded.span())) {

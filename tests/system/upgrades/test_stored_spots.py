@@ -39,6 +39,17 @@ def test_a_run_with_spots_and_sources_is_fetched_as_its_release_fetched_it(rig):
         np.testing.assert_equal(now[key[0], moved(key[1])], then, err_msg=str(key))
 
 
+def test_sources_are_rebuilt_from_parity_that_is_no_plain_copy(rig):
+    shutil.unpack_archive(ARCHIVES / "0.5.0-spots.tar.xz", home := rig.folder / "hall")
+    files = list(home.glob("data/storage-*/runs/r0002-DA*/RAW-*.h5"))
+    assert files
+    for path in files:
+        path.unlink()
+    hall = rig.start(spec(), dark=False)
+    data = fetch(hall, {"run": RUN}, folder := rig.folder / "fetched")
+    expect_in(folder, {name: due(name, data.train_ids) for name in FED})
+
+
 def test_a_folder_of_an_earlier_release_gets_its_notes_moved_by_the_next_fetch(rig):
     shutil.unpack_archive(ARCHIVES / "0.5.0-spots.tar.xz", home := rig.folder / "hall")
     hall = rig.start(spec(), dark=False)

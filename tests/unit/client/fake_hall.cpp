@@ -61,7 +61,7 @@ void FakeHall::save_block(unsigned n, unsigned count, const std::vector<BlockGap
   for (const auto& [part, node] : layout.parts(verdict.present())) {
     const bool parity = part.kind == Part::Kind::parity;
     const Bytes bytes =
-        parity ? make_parity(pieces, std::vector<unsigned>{part.index})[0] : pieces[part.index];
+        parity ? make_parity(pieces, std::vector<unsigned>{part.index}, false)[0] : pieces[part.index];
     const PieceInfo info = verdict.info(run.range_of(verdict.train), part, digest_of(bytes));
     disks[node][info.key] = {info, bytes};
   }

@@ -27,6 +27,7 @@ class FormatTest : public ShelfTest {
 TEST_F(FormatTest, AllThatIsKnownOfAPieceOutlastsRestartsAndSealing) {
   Piece piece = parity_piece(10, noise(300'000, 1), 127);
   piece.info.modules = ModuleSet::first(128) - ModuleSet::only(100);
+  piece.info.parity_is_copy = true;
   piece.info.triggered_at = WallTime{123'456'789ns};
   for (unsigned module = 0; module < ModuleSet::kCapacity; ++module) {
     piece.info.out_of_step[module] = {UINT64_MAX - module, Duration::max()};

@@ -54,7 +54,8 @@ GaloisMatrix solve(std::size_t pieces, std::span<const unsigned> missing,
 }  // namespace
 
 std::vector<Bytes> make_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows,
-                               Bytes::Use use) {
+                               bool is_copy, Bytes::Use use) {
+  if (is_copy && pieces.size() == 1) return std::vector(rows.size(), pieces.front());
   std::size_t longest = 0;
   for (const Bytes& piece : pieces) longest = std::max(longest, piece.size());
   std::vector<Bytes> outputs = allocate_rows(rows.size(), longest, use);
@@ -84,7 +85,7 @@ void make_parity_stretch(std::span<const Bytes> pieces, std::span<const unsigned
 }
 
 bool rebuild_pieces(std::span<Bytes> pieces, std::span<const std::uint32_t> sizes,
-                    const std::map<unsigned, Bytes>& parity) {
+                    const std::map<unsigned, Bytes>& parity, bool is_copy) {
   if (pieces.size() != sizes.size() || pieces.size() > kMostPieces) return false;
   std::vector<unsigned> missing;
   std::size_t longest = 0;
@@ -106,6 +107,10 @@ bool rebuild_pieces(std::span<Bytes> pieces, std::span<const std::uint32_t> size
     inputs.push_back(bytes);
   }
   if (rows.size() < missing.size()) return false;
+  if (is_copy && pieces.size() == 1) {
+    pieces.front() = inputs.back();
+    return true;
+  }
 
   const std::vector<Bytes> rebuilt =
       allocate_rows(missing.size(), longest_missing, Bytes::Use::direct_io);
