@@ -191,7 +191,7 @@ void Checker::check_parity(const Run& run, const Train& train) {
       std::vector<Bytes> pieces = train.pieces;
       pieces[module] = {};
       if (!rebuild_pieces(pieces, sizes, {{row, parity->bytes}}, verdict.parity_is_copy) ||
- parity->info.parity_is_copy != verdict.parity_is_copy ||
+          parity->info.parity_is_copy != verdict.parity_is_copy ||
           pieces[module].text() != train.pieces[module].text()) {
         return world_.fail("{} does not rebuild its train", show(parity->info.key));
       }

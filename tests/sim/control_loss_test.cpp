@@ -447,7 +447,8 @@ TEST_P(LostControl, GivingUpIsFinalAndTheAttemptThatWasSavedStaysOnItsNodes) {
 
   // The two that died had got an earlier attempt, with only module 0.
   const Bytes frames = hall.checker.trains().at(train).pieces[0];
-  const Bytes parity = make_parity(std::vector{frames, Bytes(), Bytes()}, std::array{0U}, false).front();
+  const Bytes parity =
+      make_parity(std::vector{frames, Bytes(), Bytes()}, std::array{0U}, false).front();
   const Verdict earlier{.train = train.train, .attempt = AttemptId{7}};
   const auto plant = [&](unsigned node, Part part, const Bytes& bytes, ModuleSet covers) {
     const PieceInfo info{earlier.key({train.run, 0}, part), digest_of(bytes), 2, covers};

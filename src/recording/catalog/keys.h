@@ -70,7 +70,8 @@ struct PieceInfo {
   WallTime triggered_at{};
   FrameHeaders out_of_step;  // The attempt's modules whose frames are of another trigger.
   TrainBlock block;          // As the attempt had it. `frames` is then the sum over its trains.
-  bool parity_is_copy = false;  // Every piece of such an attempt says so (processing/parity/parity.h).
+  bool parity_is_copy =
+      false;  // Every piece of such an attempt says so (processing/parity/parity.h).
   auto operator<=>(const PieceInfo&) const = default;
 };
 

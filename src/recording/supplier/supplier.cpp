@@ -209,7 +209,7 @@ void Supplier::propose(TrainId train, Held& held, const Run& track) {
                   .frames = track.settings.frames(),
                   .pieces = {held.digest},
                   .layout = held.layout,
-.parity_is_copy = Delivery::makes_copies(track.settings.shape)};
+                  .parity_is_copy = Delivery::makes_copies(track.settings.shape)};
   take_time(run, verdict);
   verdicts_.add({track.id, train}, std::move(verdict));
   held.phase = Held::Phase::proposed;

@@ -60,8 +60,8 @@ void FakeHall::save_block(unsigned n, unsigned count, const std::vector<BlockGap
   const Layout layout = lay_out(run.settings, StorageSet::first(disks.size()), verdict.train);
   for (const auto& [part, node] : layout.parts(verdict.present())) {
     const bool parity = part.kind == Part::Kind::parity;
-    const Bytes bytes =
-        parity ? make_parity(pieces, std::vector<unsigned>{part.index}, false)[0] : pieces[part.index];
+    const Bytes bytes = parity ? make_parity(pieces, std::vector<unsigned>{part.index}, false)[0]
+                               : pieces[part.index];
     const PieceInfo info = verdict.info(run.range_of(verdict.train), part, digest_of(bytes));
     disks[node][info.key] = {info, bytes};
   }

@@ -35,7 +35,8 @@ bool derive(RangeKey range, const Verdict& verdict, const std::vector<Part>& wan
   for (const Part part : wanted) {
     if (!pieces.contains(part)) rows.push_back(part.index);
   }
-  const std::vector<Bytes> made = make_parity(modules, rows, verdict.parity_is_copy, Bytes::Use::direct_io);
+  const std::vector<Bytes> made =
+      make_parity(modules, rows, verdict.parity_is_copy, Bytes::Use::direct_io);
   for (std::size_t i = 0; i < rows.size(); ++i) {
     const Part part = parity_part(rows[i]);
     pieces[part] = {verdict.info(range, part, digest_of(made[i])), made[i]};
