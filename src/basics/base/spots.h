@@ -52,7 +52,7 @@ struct Spot {
 // Why a frame was kept, or was not. Stored: add only at the end.
 enum class FrameReason : std::uint8_t {
   unknown,
-  blank,  // The only one for which a frame is dropped.
+  blank,
   hit,
   audit,
   module_missing,
@@ -60,10 +60,14 @@ enum class FrameReason : std::uint8_t {
   crowded,  // Too little of a module is even for a background to be found.
   tuning_in_doubt,
   bad_readout,  // Much of a module is error words, or zeros below its pedestal.
+  shed,         // It was to be kept for a doubt, but the hall had no room for it.
 };
-inline constexpr std::array<std::string_view, 9> kFrameReasons{
+constexpr bool is_kept(FrameReason reason) {
+  return reason != FrameReason::blank && reason != FrameReason::shed;
+}
+inline constexpr std::array<std::string_view, 10> kFrameReasons{
     "unknown", "blank",           "hit",        "audit", "module missing", "no constants",
-    "crowded", "tuning in doubt", "bad readout"};
+    "crowded", "tuning in doubt", "bad readout", "shed"};
 constexpr std::string_view name_of(FrameReason reason) {
   return kFrameReasons[raw(reason) < kFrameReasons.size() ? raw(reason) : 0];
 }

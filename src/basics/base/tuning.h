@@ -158,7 +158,8 @@ struct FrameResults {
   [[nodiscard]] bool is_judged(unsigned position) const {
     return is_measured(position) &&
            (position >= reasons.size() || (reasons[position] != FrameReason::crowded &&
-                                           reasons[position] != FrameReason::bad_readout));
+                                           reasons[position] != FrameReason::bad_readout &&
+ reasons[position] != FrameReason::shed));
   }
   bool operator==(const FrameResults&) const = default;
 };

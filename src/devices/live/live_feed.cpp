@@ -3,9 +3,10 @@
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
-#include <numeric>
+#include <utility>
 
 #include "config/addresses.h"
+#include "protocol/live_choice.h"
 
 namespace trainline {
 namespace {
@@ -21,29 +22,6 @@ constexpr std::size_t kMostSeen = 8192;
 // Bounds what a builder queues for a viewer on a slow link.
 constexpr std::ptrdiff_t kMostQuestionsPerBuilder = 4;
 
-std::vector<std::uint32_t> choose(const FrameChoice& choice, const LiveTrain& train,
-                                  const Shape& shape) {
-  std::vector<std::uint32_t> positions(train.frames);
-  std::iota(positions.begin(), positions.end(), 0);
-  if (choice.kind == FrameChoice::Kind::hits) positions = train.hits;
-  if (choice.kind == FrameChoice::Kind::positions) {
-    std::erase_if(positions, [&](std::uint32_t position) {
-      return !choice.positions.empty() && std::ranges::count(choice.positions, position) == 0;
-    });
-  } else {
-    std::ranges::stable_sort(positions, std::greater{}, [&](std::uint32_t position) -> unsigned {
-      if (train.keep == Keep::spots && train.result &&
-          position < train.result->by_frame.spots.size()) {
-        return train.result->by_frame.spots[position];
-      }
-      return position < train.lit.size() ? train.lit[position] : 0;
-    });
-  }
-  positions.resize(std::min({positions.size(), most_live_frames(shape), std::size_t{choice.most}}));
-  std::ranges::sort(positions);
-  return positions;
-}
-
 }  // namespace
 
 LiveFeed::LiveFeed(Host& host, const Config& config, Options options)
@@ -57,6 +35,7 @@ void LiveFeed::set_wishes(bool frames, bool align) {
 }
 
 std::uint64_t LiveFeed::next_frames(FrameChoice choice, TrainId after, FramesHandler handler) {
+  if (std::exchange(options_.choice, choice) != choice) renew();
   const std::uint64_t ticket = ++last_number_;
   wishes_[ticket] = {std::move(choice), after, std::move(handler), std::nullopt};
   ask();
@@ -169,8 +148,8 @@ void LiveFeed::ask() {
       return;
     }
     wish.after = newest_->train;
-    const auto positions = choose(wish.choice, *newest_, config_.detector.shape);
-    if (positions.empty()) continue;
+    const auto positions = chosen_frames(wish.choice, *newest_, config_.detector.shape);
+    if (positions.empty() || !are_at_hand(*newest_, positions)) continue;
     wish.asked = host_.now();
     questions_[++last_number_] = {ticket, newest_holder_, {*newest_, positions, {}}};
     host_.send(newest_holder_, FramesRequest{last_number_, newest_->train, positions});

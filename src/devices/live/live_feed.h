@@ -11,18 +11,6 @@
 
 namespace trainline {
 
-// Which frames of a train a viewer wants.
-struct FrameChoice {
-  enum class Kind : std::uint8_t {
-    brightest,  // Those with the most lit pixels, or spots if the run keeps those.
-    hits,       // The brightest hits. A train with none is passed over.
-    positions,  // Those listed, or if none is listed the first ones.
-  };
-  Kind kind = Kind::brightest;
-  std::uint32_t most = 1;  // No more than most_live_frames() come.
-  std::vector<std::uint32_t> positions;
-};
-
 // Corrected frames of all modules.
 struct LiveFrames {
   LiveTrain train;
@@ -50,7 +38,8 @@ class LiveFeed final : public Node {
     bool frames = false;                 // next_frames will be used.
     bool align = false;                  // Keep the detector sampled between runs.
     bool clocks = false;                 // clock_lag will be used.
-    std::optional<std::uint32_t> group;  // As in Watch.
+    std::optional<std::uint32_t> group;  // These two are as in Watch.
+    FrameChoice choice;  // Until next_frames names another.
     // Called for every attempt at a train.
     std::function<void(NodeId builder, const LiveTrain&)> on_built;
     // Called once for each train, however often it is retried. Builders finish slightly out of
@@ -95,7 +84,7 @@ class LiveFeed final : public Node {
 
   void receive(NodeId from, const LiveTrain& train);
   void receive(const FramesReply& reply, const Bytes& payload);
-  [[nodiscard]] Watch watch() const { return {options_.frames, options_.align, options_.group}; }
+  [[nodiscard]] Watch watch() const { return {options_.frames, options_.align, options_.group, options_.choice}; }
   void renew();
   void ask();
 

@@ -185,6 +185,10 @@ std::vector<std::string> warnings(const RunSummary& summary) {
         fmt::format("A retuning came too late for {}, whose hits an older tuning chose.",
                     count_text(run.filtered_by_older_tuning, "train")));
   }
+  if (run.harvest.shed_frames != 0) {
+    lines.push_back(fmt::format("To make room for hits, the hall shed {} that it could not judge.",
+                                count_text(run.harvest.shed_frames, "frame")));
+  }
   for (const auto& [stage, trains] : run.harvest.stage_misses) {
     lines.push_back(
         fmt::format("Stage {} has no result for {}.", stage, count_text(trains, "train")));
@@ -192,7 +196,7 @@ std::vector<std::string> warnings(const RunSummary& summary) {
   if (const std::uint64_t partial = run.tally.partial; partial != 0 && run.harvest.frames != 0) {
     lines.push_back(fmt::format(
         "The hits and intensities of {} are of fewer modules.{}", count_text(partial, "train"),
-        run.settings.keep != Keep::all ? " Every frame that might be a hit was kept." : ""));
+        run.settings.keep != Keep::all && run.harvest.shed_frames == 0 ? " Every frame that might be a hit was kept." : ""));
   }
   if (!summary.why_gains_misfit.empty()) {
     lines.push_back(

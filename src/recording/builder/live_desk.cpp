@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 #include <limits>
 #include <ranges>
 #include <utility>
@@ -9,6 +10,7 @@
 #include "processing/calibration/constants.h"
 #include "processing/calibration/corrector.h"
 #include "processing/plain/plain_values.h"
+#include "protocol/live_choice.h"
 
 namespace trainline {
 namespace {
@@ -55,7 +57,7 @@ Bytes render(const BuiltTrain& train, std::span<const std::uint32_t> positions) 
       shape.as_stored(train.recipe->settings.processing).frame_words());
   for (unsigned module = 0; module < shape.modules; ++module) {
     const auto render_chunk = [&](const Chunk& chunk, std::span<float> out) {
-      const std::span bytes = train.pieces[module].span().subspan(chunk.offset, chunk.size);
+      const std::span bytes = train.modules[module].bytes.span().subspan(chunk.offset, chunk.size);
       if (!shape.takes_constants()) {
         return PlainValues(shape, module, train.recipe->settings.series).render_chunk(bytes, out);
       }
@@ -63,12 +65,7 @@ Bytes render(const BuiltTrain& train, std::span<const std::uint32_t> positions) 
       render_frame(train, module, chunk, stored, out);
       return true;
     };
-    const Bytes& piece = train.pieces[module];
-    const std::optional<PieceIndex> index = read_piece_index(piece.span(), piece.size());
-    const std::span<const Chunk> chunks = index
-                                              ? std::span<const Chunk>(std::ranges::equal_range(
-                                                    index->chunks, train.offset, {}, &Chunk::train))
-                                              : std::span<const Chunk>();
+    const std::vector<Chunk>& chunks = train.modules[module].chunks;
     for (std::size_t i = 0; i < positions.size(); ++i) {
       const std::span out(
           reinterpret_cast<float*>(frames.data()) + (i * shape.modules + module) * pixels, pixels);
@@ -84,7 +81,7 @@ bool can_answer(const BuiltTrain& train, const FramesRequest& request) {
   const Shape& shape = train.recipe->settings.shape;
   return request.positions.size() <= most_live_frames(shape) &&
          live_frame_bytes(shape) <= kMostReplyBytes &&
-         std::ranges::all_of(request.positions, [&](auto it) { return it < train.live.frames; });
+         are_at_hand(train.live, request.positions);
 }
 
 }  // namespace
@@ -136,6 +133,15 @@ bool LiveDesk::wants_pixels() const {
   return std::ranges::any_of(viewers_ | std::views::values, [](const Viewer& viewer) {
     return viewer.watch.frames || viewer.watch.align;
   });
+}
+
+std::vector<std::uint32_t> LiveDesk::wishes(const LiveTrain& train, const Shape& shape) const {
+  std::vector<std::uint32_t> all;
+  for (const Viewer& viewer : viewers_ | std::views::values) {
+    if (!viewer.watch.frames) continue;
+    std::ranges::copy(chosen_frames(viewer.watch.choice, train, shape), std::back_inserter(all));
+  }
+  return all;
 }
 
 std::map<NodeId, std::uint32_t> LiveDesk::groups() const {

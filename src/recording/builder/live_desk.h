@@ -9,14 +9,18 @@
 
 namespace trainline {
 
-// An assembled train with all of its frames, as viewers may ask for them.
+// An assembled train, as viewers may ask for its frames.
 struct BuiltTrain {
+  struct Module {
+    Bytes bytes;
+    std::vector<Chunk> chunks;  // By position.
+  };
   std::shared_ptr<const Recipe> recipe;
   bool has_constants = false;
   LiveTrain live;
-  std::vector<Bytes> pieces;  // By module, and empty if it is missing.
+  std::vector<Module> modules;  // One that is missing has no chunks.
   std::vector<Spot> spots;
-  std::uint32_t offset = 0;  // In the block that those pieces are of.
+  std::uint32_t offset = 0;  // In its block.
 };
 
 // Serves viewers. It holds at most one block for them, briefly, and decodes frames off the loop.
@@ -32,6 +36,8 @@ class LiveDesk {
   [[nodiscard]] bool wants_alignment() const;
   // Some viewer does, so the constants of all modules are needed.
   [[nodiscard]] bool wants_pixels() const;
+  // The positions that viewers will ask for. Some may be there twice.
+  [[nodiscard]] std::vector<std::uint32_t> wishes(const LiveTrain& train, const Shape& shape) const;
   // Of the viewers that are workers of streams.
   [[nodiscard]] std::map<NodeId, std::uint32_t> groups() const;
   [[nodiscard]] std::size_t viewers() const { return viewers_.size(); }

@@ -122,6 +122,7 @@ struct Harvest {
   std::uint64_t invalid = 0;
   std::uint64_t clipped_for_stages = 0;
   std::uint64_t doubtful_chips = 0;
+  std::uint64_t shed_frames = 0;  // Those with FrameReason::shed.
 };
 
 }  // namespace trainline

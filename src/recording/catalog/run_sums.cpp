@@ -31,6 +31,7 @@ void count(Harvest& harvest, const TrainResult& result) {
   harvest.uncalibrated += result.uncalibrated;
   harvest.invalid += result.invalid;
   harvest.clipped_for_stages += result.clipped_for_stages;
+  harvest.shed_frames += std::ranges::count(result.by_frame.reasons, FrameReason::shed);
   for (const unsigned chips : result.by_frame.doubtful_chips) harvest.doubtful_chips += chips;
   for (const StageResult& stage : result.stages) {
     if (stage.state != StageResult::State::done) ++harvest.stage_misses[stage.name];

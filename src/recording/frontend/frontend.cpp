@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/overloaded.h"
+#include "frontend/pull_answer.h"
 #include "protocol/train_spans.h"
 
 namespace trainline {
@@ -186,11 +187,9 @@ void Frontend::receive(unsigned builder, const Pull& pull) {
     return;
   }
   const EncodedFragment& stream = fragment->contents.stream();
-  const std::size_t sent = pull.answer(stream.size(), [&](std::uint32_t offset, std::size_t most) {
-    const Bytes bytes = stream.slice(offset, most);
+  const std::size_t sent = answer_pull(pull, stream, [&](std::uint32_t offset, const Bytes& bytes) {
     host_.send(builder_node(builder),
                FragmentData{pull.key, offset, dispatcher_.pressed(), dispatcher_.crowded()}, bytes);
-    return bytes.size();
   });
   sent_bytes_ += sent;
   dispatcher_.on_pull(builder, *fragment, pull.key, sent);

@@ -69,6 +69,7 @@ Json run_json(const Run& run, std::span<const Run> tracks) {
       {"measured_frames", run.harvest.frames},
       {"hits", run.harvest.hits},
       {"clipped", run.harvest.clipped},
+      {"shed_frames", run.harvest.shed_frames},
       {"filtered_by_older_tuning", run.filtered_by_older_tuning},
       {"sample", labels.sample.empty() ? Json() : Json(labels.sample)},
       {"proposal", labels.proposal == 0 ? Json() : Json(labels.proposal)},

@@ -65,7 +65,7 @@ void SelectionSource::add(const RunSettings& run, TrainId train, std::uint64_t p
   for (unsigned at = 0; at < run.frames(); ++at) {
     const std::uint64_t pulse = pulse_at(run.pulses, at).id;
     frames_.add_row(train, pulse);
-    kept_.push_back(notes.reasons[at] == FrameReason::blank ? 0 : 1);
+    kept_.push_back(is_kept(notes.reasons[at]) ? 1 : 0);
     reasons_.push_back(raw(notes.reasons[at]));
     audited_.push_back(run.audits(train, at) ? 1 : 0);
     tunings_.push_back(notes.tuning);

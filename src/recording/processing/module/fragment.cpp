@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <iterator>
 #include <utility>
 
 #include "base/crc.h"
@@ -12,12 +13,6 @@
 #include "processing/spots/frame_notes.h"
 
 namespace trainline {
-namespace {
-
-// Each segment is sent in a message of its own, which costs as much as copying this.
-constexpr std::size_t kWorthSegments = 64 << 10;
-
-}  // namespace
 
 std::size_t EncodedTrain::size() const {
   constexpr std::size_t kForTrain = 48;  // In the summary and the index, as is the next.
@@ -103,8 +98,8 @@ Bytes EncodedFragment::slice(std::size_t offset, std::size_t most) const {
   check(offset < size(), "a slice begins inside its fragment");
   const std::size_t first = std::ranges::upper_bound(ends_, offset) - ends_.begin();
   const auto is_small = [&](std::size_t at) {
-    return at < segments_.size() && segments_[at].size() < kWorthSegments &&
-           (at != 0 || size() < kWorthSegments);
+    return at < segments_.size() && segments_[at].size() < kWorthAMessage &&
+           (at != 0 || size() < kWorthAMessage);
   };
   std::size_t last = first;
   while (is_small(last) && is_small(last + 1) && ends_[last] - offset < most) ++last;
@@ -127,7 +122,8 @@ IncomingFragment::IncomingFragment(Label label, std::uint32_t summary_bytes,
     : label_(std::move(label)),
       summary_bytes_(summary_bytes),
       summary_crc_(summary_crc),
-      size_(size) {
+      size_(size),
+      wanted_(label_.is_sparse ? summary_bytes : size) {
   check(0 < summary_bytes && summary_bytes < size, "a fragment has a summary and a piece");
   check(label_.frames > 0 && !label_.offsets.empty(), "a fragment has a frame");
 }
@@ -145,11 +141,14 @@ Bytes IncomingFragment::room() {
     if (summary_room_.empty()) summary_room_ = Bytes::allocate(summary_bytes_);
     return summary_room_.slice(received_, summary_bytes_ - received_);
   }
-  if (piece_.empty()) {
+  if (const std::size_t size = wanted_ - summary_bytes_; label_.is_sparse && piece_.size() < size) {
+    const Bytes old = std::exchange(piece_, Bytes::allocate(size));
+    std::ranges::copy(old.span().first(received_ - summary_bytes_), piece_.data());
+  } else if (piece_.empty()) {
     piece_ = Bytes::allocate(max_piece_bytes(label_.shape, label_.offsets.back() + 1))
                  .slice(0, size_ - summary_bytes_);
   }
-  return piece_.slice(received_ - summary_bytes_, size_ - received_);
+  return piece_.slice(received_ - summary_bytes_, wanted_ - received_);
 }
 
 Bytes IncomingFragment::landing(std::size_t size) {
@@ -158,7 +157,7 @@ Bytes IncomingFragment::landing(std::size_t size) {
 }
 
 IncomingFragment::Progress IncomingFragment::add(const Bytes& bytes) {
-  check(bytes.size() <= size_ - received_, "no more bytes come than were offered");
+  check(bytes.size() <= wanted_ - received_, "no more bytes come than are wanted");
   Progress progress = Progress::more;
   for (std::span rest = bytes.span(); !rest.empty() && progress == Progress::more;) {
     const Bytes place = room();
@@ -192,16 +191,12 @@ bool IncomingFragment::fits(const PieceIndex& index) const {
   }
   for (std::size_t at = 0; at < index.chunks.size(); ++at) {
     const Chunk& chunk = index.chunks[at];
-    if (chunk.size != frame_at(at).bytes || chunk.train != label_.offsets[at / label_.frames] ||
+    if (chunk.size != parts_[at].source.size || chunk.train != label_.offsets[at / label_.frames] ||
         chunk.position != at % label_.frames) {
       return false;
     }
   }
   return true;
-}
-
-const FrameSummary& IncomingFragment::frame_at(std::size_t at) const {
-  return summary_.trains[at / label_.frames].frames[at % label_.frames];
 }
 
 IncomingFragment::Progress IncomingFragment::check_summary() {
@@ -210,23 +205,41 @@ IncomingFragment::Progress IncomingFragment::check_summary() {
   if (!summary || !fits(*summary)) return Progress::unfit;
   summary_ = std::move(*summary);
   summary_room_ = {};
-  checked_ = received_;
+  checked_ = wanted_ = received_;
+
+  parts_.reserve(label_.offsets.size() * label_.frames + 1);
+  std::uint32_t next = summary_bytes_;
+  for (const TrainSummary& train : summary_.trains) {
+    for (const FrameSummary& frame : train.frames) {
+      parts_.push_back({{std::exchange(next, next + frame.bytes), frame.bytes}, frame.crc});
+    }
+  }
+  parts_.push_back({{next, summary_.index_bytes}, summary_.index_crc});
+  for (std::size_t at = label_.is_sparse ? parts_.size() - 1 : 0; at < parts_.size(); ++at) {
+    append(at);
+  }
   return Progress::more;
 }
 
+void IncomingFragment::append(std::uint32_t part) {
+  order_.push_back(part);
+  wanted_ += parts_[part].source.size;
+  parts_[part].end = wanted_;
+}
+
 IncomingFragment::Progress IncomingFragment::check_piece() {
-  for (; checked_ < size_; ++frames_checked_) {
-    const bool is_index = frames_checked_ == label_.offsets.size() * label_.frames;
-    const std::uint32_t size = is_index ? summary_.index_bytes : frame_at(frames_checked_).bytes;
-    const std::uint32_t crc = is_index ? summary_.index_crc : frame_at(frames_checked_).crc;
-    if (received_ - checked_ < size) return Progress::more;
-    if (crc32c(piece_.span().subspan(checked_ - summary_bytes_, size)) != crc) return go_back();
-    crc_ = join_crc32c(crc_, crc, size);
-    checked_ += size;
+  for (; parts_checked_ < order_.size(); ++parts_checked_) {
+    const Part& part = parts_[order_[parts_checked_]];
+    if (received_ < part.end) return Progress::more;
+    const std::span bytes = piece_.span().subspan(checked_ - summary_bytes_, part.source.size);
+    if (crc32c(bytes) != part.crc) return go_back();
+    if (!label_.is_sparse) crc_ = join_crc32c(crc_, part.crc, bytes.size());
+    checked_ = part.end;
+    if (&part != &parts_.back()) continue;
+    std::optional<PieceIndex> index = read_piece_index(bytes, size_ - summary_bytes_);
+    if (!index || !fits(*index)) return Progress::unfit;
+    index_ = std::move(*index);
   }
-  std::optional<PieceIndex> index = read_piece_index(piece_.span(), piece_.size());
-  if (!index || !fits(*index)) return Progress::unfit;
-  index_ = std::move(*index);
   return Progress::whole;
 }
 
@@ -236,9 +249,60 @@ std::vector<ModulePiece> IncomingFragment::take() {
   auto next = index_.chunks.begin();
   for (TrainSummary& summary : summary_.trains) {
     const auto first = std::exchange(next, next + label_.frames);
-    trains.push_back({piece_, crc_, {summary.constants_crc, {first, next}}, std::move(summary)});
+    trains.push_back({label_.is_sparse ? Bytes{} : piece_, crc_, {summary.constants_crc, {first, next}}, std::move(summary)});
   }
   return trains;
+}
+
+bool IncomingFragment::want(std::span<const std::uint32_t> frames) {
+  std::vector<std::uint32_t> lacking;
+  std::ranges::copy_if(frames, std::back_inserter(lacking), [this](auto it) { return !has(it); });
+  const std::span unchecked = std::span(order_).subspan(parts_checked_);
+  if (std::ranges::equal(lacking, unchecked)) return false;
+  for (const std::uint32_t part : unchecked) parts_[part].end = Part::kUnwanted;
+  order_.resize(parts_checked_);
+  received_ = wanted_ = checked_;
+  for (const std::uint32_t part : lacking) append(part);
+  return true;
+}
+
+std::uint32_t IncomingFragment::end_of(std::span<const std::uint32_t> frames) const {
+  std::uint32_t end = 0;
+  for (const std::uint32_t frame : frames) end = std::max(end, parts_[frame].end);
+  return end;
+}
+
+std::vector<ByteRange> IncomingFragment::sources(ByteRange granted) const {
+  std::vector<ByteRange> all;
+  if (!label_.is_sparse || granted.offset < summary_bytes_) return all;
+  const auto end_of_part = [this](std::uint32_t part) { return parts_[part].end; };
+  auto next = std::ranges::upper_bound(order_, granted.offset, {}, end_of_part);
+  for (; granted.size != 0; ++next) {
+    check(next != order_.end(), "only bytes that are wanted are granted");
+    const Part& part = parts_[*next];
+    const std::uint32_t rest = part.end - granted.offset;
+    const ByteRange own{part.source.offset + part.source.size - rest, std::min(rest, granted.size)};
+    if (!all.empty() && all.back().offset + all.back().size == own.offset) {
+      all.back().size += own.size;
+    } else {
+      all.push_back(own);
+    }
+    granted = {granted.offset + own.size, granted.size - own.size};
+  }
+  return all;
+}
+
+void IncomingFragment::fill(ModulePiece& train) const {
+  train.bytes = piece_;
+  const std::uint32_t offset = train.index.chunks.front().train;
+  std::size_t frame =
+      (std::ranges::lower_bound(label_.offsets, offset) - label_.offsets.begin()) * label_.frames;
+  for (Chunk& chunk : train.index.chunks) {
+    const bool has_come = has(frame);
+    const Part& part = parts_[frame++];
+    chunk.size = has_come ? part.source.size : 0;
+    chunk.offset = has_come ? part.end - part.source.size - summary_bytes_ : 0;
+  }
 }
 
 IncomingFragment::Progress IncomingFragment::go_back() {

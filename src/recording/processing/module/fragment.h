@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/byte_range.h"
 #include "processing/module/summary.h"
 #include "processing/piece.h"
 
@@ -16,6 +17,10 @@
 //
 // The offer has the checksum of the summary, and the summary has those of the chunks and the index.
 // The checksum that storage checks is joined from these, so it dates from the encoding.
+//
+// A builder that chooses frames takes a *sparse* stream of it, and makes the piece anew:
+//
+//   summary | index | the chunks that it wants, in its own order
 namespace trainline {
 
 // Consecutive frames of one train.
@@ -53,6 +58,9 @@ void repack(std::span<ModulePiece> trains, std::string_view annex = {});
 // The front-end's side. It shares the chunks of its trains.
 class EncodedFragment {
  public:
+  // A message costs as much as copying so many bytes.
+  static constexpr std::size_t kWorthAMessage = 64 << 10;
+
   EncodedFragment() = default;
   // Of the block that begins at `first`, in a run whose IDs rise by `step`. `trains` are those that
   // the module has, in order, and at least one.
@@ -85,10 +93,11 @@ class IncomingFragment {
     unsigned frames = 0;                       // Of each train.
     std::vector<std::uint32_t> offsets = {0};  // Of the block's trains that the module has.
     std::uint64_t step = 1;
+    bool is_sparse = false;
   };
   enum class Progress : std::uint8_t {
     more,
-    whole,
+    whole,    // It has all that is wanted. At first a sparse stream wants no chunk.
     damaged,  // `received()` has gone back to the first byte that must come again.
     unfit,    // It is as its front-end made it, and yet not what the label says.
   };
@@ -105,20 +114,43 @@ class IncomingFragment {
   Progress add(const Bytes& bytes);
 
   [[nodiscard]] std::uint32_t received() const { return received_; }
+  // Where the stream ends, as far as that is known.
+  [[nodiscard]] std::uint32_t wanted() const { return wanted_; }
   // Null until it has been checked.
   [[nodiscard]] const FragmentSummary* summary() const {
     return checked_ == 0 ? nullptr : &summary_;
   }
   // The start of the piece, as far as it has been checked. These bytes never change.
   [[nodiscard]] Bytes checked_bytes() const;
-  // Once it is whole: its trains, in order.
+  // Once it is whole: its trains, in order. Those of a sparse stream have no bytes yet.
   [[nodiscard]] std::vector<ModulePiece> take();
 
+  // The rest is for sparse streams. Frames are numbered through the fragment's trains.
+
+  // After `take`: the stream goes on with those of these frames that it lacks, and no others. If
+  // that is news, it returns true, and `received()` has gone back to the end of a frame.
+  bool want(std::span<const std::uint32_t> frames);
+  // Where it has had all of these, which it has or wants.
+  [[nodiscard]] std::uint32_t end_of(std::span<const std::uint32_t> frames) const;
+  [[nodiscard]] bool has(std::uint32_t frame) const { return parts_[frame].end <= checked_; }
+  // As in Pull.
+  [[nodiscard]] std::vector<ByteRange> sources(ByteRange granted) const;
+  // Gives one of the trains that were taken its bytes. The chunks that have not come are empty.
+  void fill(ModulePiece& train) const;
+
  private:
+  // A chunk, or the index.
+  struct Part {
+    static constexpr std::uint32_t kUnwanted = UINT32_MAX;
+    ByteRange source;
+    std::uint32_t crc = 0;
+    std::uint32_t end = kUnwanted;  // In the stream.
+  };
+
+  void append(std::uint32_t part);
   [[nodiscard]] Bytes room();
   [[nodiscard]] bool fits(const FragmentSummary& summary) const;
   [[nodiscard]] bool fits(const PieceIndex& index) const;
-  [[nodiscard]] const FrameSummary& frame_at(std::size_t at) const;
   Progress check_summary();
   Progress check_piece();
   Progress go_back();
@@ -127,9 +159,12 @@ class IncomingFragment {
   std::uint32_t summary_bytes_;
   std::uint32_t summary_crc_;
   std::uint32_t size_;
+  std::uint32_t wanted_;
   std::uint32_t received_ = 0;
   std::uint32_t checked_ = 0;
-  std::size_t frames_checked_ = 0;
+  std::vector<Part> parts_;           // As the fragment has them.
+  std::vector<std::uint32_t> order_;  // As the stream has them.
+  std::size_t parts_checked_ = 0;
   Bytes summary_room_;
   FragmentSummary summary_;
   Bytes piece_;

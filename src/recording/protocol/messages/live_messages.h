@@ -14,6 +14,19 @@ namespace trainline {
 
 // ---- Viewer to builder
 
+// Which frames of a train a viewer wants.
+struct FrameChoice {
+  enum class Kind : std::uint8_t {
+    brightest,  // Those with the most lit pixels, or spots if the run keeps those.
+    hits,       // The brightest hits. A train with none is passed over.
+    positions,  // Those listed, or if none is listed the first ones.
+  };
+  Kind kind = Kind::brightest;
+  std::uint32_t most = 1;  // No more than most_live_frames() come.
+  std::vector<std::uint32_t> positions;
+  bool operator==(const FrameChoice&) const = default;
+};
+
 // Asks for a LiveTrain of each train. It lapses unless it is renewed, so that little piles up for a
 // viewer that has frozen.
 struct Watch {
@@ -21,6 +34,7 @@ struct Watch {
   bool align = false;   // Sample the detector while no run is open.
   // A hash of the name of its group, if it is a stream's worker. Keep what is stored for it.
   std::optional<std::uint32_t> group;
+  FrameChoice choice;  // What it will ask for. Blanks would otherwise stay in the front-ends.
 };
 
 struct FramesRequest {
@@ -46,6 +60,8 @@ struct LiveTrain {
   WallTime triggered{};
   Pulses pulses;          // With the cells that the detector named, if it did.
   Keep keep = Keep::all;  // With `spots`, those decide what is a hit.
+  // If the builder has only some of the frames: their rising positions.
+  std::optional<std::vector<std::uint32_t>> at_hand;
 };
 
 // The payload is float32 (positions, modules, rows, cols): photons, or raw ADU if the train has no

@@ -4,12 +4,15 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/byte_range.h"
 #include "catalog/keys.h"
 
 namespace trainline {
 
 // Fragments and pieces move in the same way, as streams of bytes. The sender offers a stream, the
 // receiver grants stretches of it (grant_scheduler.h), and the sender answers each grant with data.
+
+inline constexpr std::size_t kMostDataBytes = 512 << 10;  // The receiver checks each in cache.
 
 template <class Key>
 struct Grant {
@@ -21,19 +24,25 @@ struct Grant {
   // one, and returns how many bytes that had. Returns how many all had.
   template <class Send>
   std::size_t answer(std::size_t stream_size, Send&& send) const {
-    constexpr std::size_t kMessageBytes = 512 << 10;  // The receiver checks each while in cache.
     const std::size_t end = std::min(std::size_t{offset} + size, stream_size);
     std::uint32_t next = offset;
-    while (next < end) next += send(next, std::min(kMessageBytes, end - next));
+    while (next < end) next += send(next, std::min(kMostDataBytes, end - next));
     return next - offset;
   }
 };
 
 // ---- Moving fragments: from a front-end to a builder
 
-using Pull = Grant<TrainKey>;
+// A grant. If the run chooses frames, the builder's stream has only some parts of the fragment, in
+// an order of its own (processing/module/fragment.h). The front-end keeps nothing of that.
+struct Pull {
+  TrainKey key;
+  std::uint32_t offset = 0;  // In that stream, as is FragmentData's.
+  std::uint32_t size = 0;
+  std::vector<ByteRange> sources;  // Where the fragment has these bytes, if not at `offset`.
+};
 
-struct FragmentData {  // + payload: any stretch of the fragment
+struct FragmentData {  // + payload: any stretch of what was pulled
   TrainKey train;
   std::uint32_t offset = 0;
   bool pressed = false;
