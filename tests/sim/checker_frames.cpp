@@ -127,8 +127,8 @@ const char* flaw_in_notes(const Run& run, const LedgerRow& row, unsigned module,
   }
   auto original = annex->originals.begin();
   for (unsigned at = 0; at < settings.frames(); ++at) {
-    const bool is_kept = std::ranges::count(index.chunks, at, &Chunk::position) != 0;
-    if (is_kept == (notes.reasons[at] == FrameReason::blank)) return "an untrue decision";
+    const bool is_stored = std::ranges::count(index.chunks, at, &Chunk::position) != 0;
+    if (is_stored != is_kept(notes.reasons[at])) return "an untrue decision";
     if (!settings.keeps_originals() || !settings.audits(train, at)) continue;
     Frame read_out(settings.shape.frame_pixels()), stored(read_out.size());
     true_frame(train, module, at, false, read_out);

@@ -117,11 +117,16 @@ std::shared_ptr<const Findings> Analyst::conclude(Assembly& assembly, ModuleSet 
     assembly.forget_constants();
   }
   const auto train = std::make_shared<BuiltTrain>(
-      BuiltTrain{assembly.recipe(), assembly.has_constants(), assembly.measure(present),
-                 std::vector<Bytes>(config_.detector.shape.modules)});
-  for (const unsigned module : present.members()) {
-    train->pieces[module] = assembly.piece(module).bytes;
-    train->offset = assembly.piece(module).index.chunks.front().train;
+      BuiltTrain{assembly.recipe(), assembly.has_constants(), assembly.measure(present)});
+  if (desk_.wants_pixels()) {
+    train->modules.resize(config_.detector.shape.modules);
+    for (const unsigned module : present.members()) {
+      const ModulePiece& piece = assembly.piece(module);
+      train->modules[module] = {piece.bytes, piece.index.chunks};
+      train->offset = piece.index.chunks.front().train;
+    }
+  } else {
+    train->live.at_hand.emplace();
   }
   train->spots = assembly.spots(present);
   auto findings = std::make_shared<Findings>(Findings{.pending = true});

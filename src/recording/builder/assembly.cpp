@@ -124,7 +124,8 @@ LiveTrain Assembly::measure(ModuleSet present) const {
                  .tuning = tuning,
                  .adu_per_photon = settings.conversion.adu_per_photon,
                  .triggered = triggered_,
-                 .keep = settings.keep};
+                 .keep = settings.keep,
+ .at_hand = at_hand_};
   if (!present.empty()) {
     for (const Chunk& chunk : piece(present.members().front()).index.chunks) {
       live.pulses.emplace_back(pulse_at(settings.pulses, chunk.position)).cell = chunk.cell();
@@ -157,8 +158,17 @@ LiveTrain Assembly::measure(ModuleSet present) const {
   live.result = std::move(result);
   if (live.keep != Keep::all) {
     live.result->by_frame.reasons = choose_frames(settings, live, pieces_, is_in_doubt_);
+    shed_absent(live.result->by_frame.reasons);
   }
   return live;
+}
+
+void Assembly::shed_absent(std::vector<FrameReason>& reasons) const {
+  for (unsigned at = 0; at_hand_ && at < frames_; ++at) {
+    if (is_kept(reasons[at]) && !std::ranges::binary_search(*at_hand_, at)) {
+      reasons[at] = FrameReason::shed;
+    }
+  }
 }
 
 void Assembly::add_up(ModuleSet measured, TrainResult& result) const {
@@ -246,8 +256,10 @@ std::vector<Spot> Assembly::spots(ModuleSet present) const {
 
 FrameResults Assembly::decide(const LiveTrain& live) const {
   if (live.result) return live.result->by_frame;
-  return {.spots = std::vector<std::uint16_t>(recipe_->seeks_spots() ? frames_ : 0, kUnsearched),
+  FrameResults decided{.spots = std::vector<std::uint16_t>(recipe_->seeks_spots() ? frames_ : 0, kUnsearched),
           .reasons = std::vector(frames_, FrameReason::tuning_in_doubt)};
+  shed_absent(decided.reasons);
+  return decided;
 }
 
 std::pair<ModulePiece, std::string> Assembly::take_chosen(unsigned module,
@@ -255,7 +267,7 @@ std::pair<ModulePiece, std::string> Assembly::take_chosen(unsigned module,
   check(decided.reasons.size() == frames_, "each frame has a decision");
   std::vector<std::uint32_t> positions;
   for (unsigned at = 0; at < frames_; ++at) {
-    if (decided.reasons[at] != FrameReason::blank) positions.push_back(at);
+    if (is_kept(decided.reasons[at])) positions.push_back(at);
   }
   const bool is_searched = !decided.spots.empty() && decided.spots.front() != kUnsearched;
   const ModuleSet searched = is_searched ? ModuleSet::only(module) : ModuleSet{};

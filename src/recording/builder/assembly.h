@@ -71,6 +71,10 @@ class Assembly {
   void skip_stages() { corrected_ = {}; }
   // No frame is thrown away by a tuning that has been replaced, or may have been.
   void doubt_tuning() { is_in_doubt_ = true; }
+  // Only the frames at these rising positions have come, in all modules. No other can be kept.
+  void limit_to(std::vector<std::uint32_t> positions) { at_hand_ = std::move(positions); }
+  // The module was added with no bytes.
+  void fill(unsigned module, const IncomingFragment& fragment) { fragment.fill(pieces_[module]); }
   void set_time(WallTime triggered) { triggered_ = triggered; }
 
   // What these modules show together. It has no result if one was measured in another way.
@@ -80,7 +84,7 @@ class Assembly {
   [[nodiscard]] std::vector<Spot> spots(ModuleSet present) const;
   // Which frames are kept, if the run chooses. `live` is what `measure` gave.
   [[nodiscard]] FrameResults decide(const LiveTrain& live) const;
-  // Gives up the module's frames that were not called blank, and the annex that goes with them.
+  // Gives up the module's frames that are kept, and the annex that goes with them.
   [[nodiscard]] std::pair<ModulePiece, std::string> take_chosen(unsigned module,
                                                                 const FrameResults& decided);
   Bytes take_corrected() { return std::exchange(corrected_, {}); }
@@ -91,6 +95,7 @@ class Assembly {
     return pieces_[module].summary.frames;
   }
   [[nodiscard]] Bytes corrected_of(unsigned module) const;
+  void shed_absent(std::vector<FrameReason>& reasons) const;
   void add_up(ModuleSet measured, TrainResult& result) const;
 
   std::shared_ptr<const Recipe> recipe_;
@@ -100,6 +105,7 @@ class Assembly {
   Bytes corrected_;
   bool has_constants_;
   bool is_in_doubt_ = false;
+  std::optional<std::vector<std::uint32_t>> at_hand_;
   std::vector<ModulePiece> pieces_;  // By module.
 };
 

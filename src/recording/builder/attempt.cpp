@@ -60,7 +60,8 @@ Attempt::Attempt(const Context& context, const Run& run, TrainKey train, bool is
                                            PieceKey{range_, train.train, id_, {}},
                                            room_for_piece(run.settings, train))),
       asking_(ModuleSet::first(shape_.modules)) {
-  intakes_.resize(shape_.modules);
+  intakes_.resize(shape_.modules, {.awaited_since = started_});
+  if (run.settings.keep != Keep::all) shortlist_.emplace(trains(), run.settings.frames());
   for (unsigned module = 0; is_copy && module < shape_.modules; ++module) {
     if (context.delivery.host.linked(frontend_node(module))) {
       intakes_[module].assignment = Assignment::standby;
@@ -84,7 +85,10 @@ void Attempt::release() {
   if (delivery_) delivery_->cancel_transfers();
   delivery_.reset();
   assembly_.reset();
-  for (Intake& intake : intakes_) intake.fragment.reset();
+  for (Intake& intake : intakes_) {
+ intake.fragment.reset();
+ intake.to_redo.clear();
+}
 }
 
 void Attempt::abandon(Reason reason) {
@@ -103,6 +107,7 @@ void Attempt::advance() {
   }
   if (phase_ <= Phase::pulling && steps_.empty() && !evidence_.empty()) check_step_of_modules();
   if (phase_ == Phase::polling) advance_polling();
+  if (shortlist_ && (phase_ == Phase::pulling || phase_ == Phase::processing)) choose();
   if (phase_ == Phase::pulling) advance_pulling();
   if (phase_ == Phase::processing) advance_processing();
   if (phase_ == Phase::storing) advance_storing();
@@ -175,7 +180,7 @@ void Attempt::spare_laggard() {
 void Attempt::advance_pulling() {
   const ModuleCauses& why = missing_.why_lacking();
   const ModuleSet held = whole_ | redoing_;
-  if (!unsettled().empty()) {
+  if (!(unsettled() | undecided_).empty()) {
     // Full front-ends give an unmeasured builder one train at a time, and would shed the others
     // while it waits for a silent one.
     if (pulling_.empty() && !held.empty() && asking_ == silent_for(context_.times.takeover)) {
@@ -206,25 +211,17 @@ void Attempt::advance_processing() {
   if (!redoing_.empty() || is_standby() || (is_partial() && outbid())) return;
   check(!whole_.empty(), "a train that is stored has a module");
   phase_ = Phase::storing;
-  const Run* run = context_.catalog.find(train_.run);
-  const bool doubts_all = !keeps_all_ && (disowned_ || !context_.hears_the_catalog());
+  if (shortlist_) hand_frames_to_assembly();
   findings_.resize(trains());
   for (std::uint32_t offset = 0; offset < trains(); ++offset) {
     if ((whole_ & steps_.at(offset).modules).empty()) continue;
-    Assembly& train = assembly_->train(offset);
-    // A tuning that came too late to cut the block begins inside it.
-    if (doubts_all || (!keeps_all_ && offset != 0 && run != nullptr &&
-                       !was_made_with(id_, run->tuning_at(train_.train + offset * step_)))) {
-      train.doubt_tuning();
-    }
-    findings_[offset] = context_.analyst.conclude(train, whole_ & steps_[offset].good);
+    findings_[offset] = context_.analyst.conclude(assembly_->train(offset), whole_ & steps_[offset].good);
   }
   if (!keeps_all_) keep_chosen_frames();
   delivery_->close(whole_);
 }
 
 void Attempt::keep_chosen_frames() {
-  const auto is_kept = [](FrameReason reason) { return reason != FrameReason::blank; };
   for (std::uint32_t offset = 0; offset < trains(); ++offset) {
     const auto& found = findings_[offset];
     stored_as_[offset].frames = found ? std::ranges::count_if(found->decided.reasons, is_kept) : 0;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "builder/analyst.h"
@@ -15,6 +16,7 @@
 #include "builder/missing_trains.h"
 #include "builder/recent_pieces.h"
 #include "builder/saving_progress.h"
+#include "builder/shortlist.h"
 #include "builder/stopwatch.h"
 #include "catalog/catalog.h"
 #include "delivery/delivery.h"
@@ -23,11 +25,15 @@
 
 namespace trainline {
 
-// Orders a builder's pulls: copies go behind all other trains.
+// Orders a builder's pulls: copies go behind all other trains, and frames that may be shed go last.
 struct PullKey {
   bool copy = false;
   TrainKey train;
-  auto operator<=>(const PullKey&) const = default;
+  bool is_unsure = false;
+  bool operator==(const PullKey&) const = default;
+  auto operator<=>(const PullKey& other) const {
+    return std::tie(is_unsure, copy, train) <=> std::tie(other.is_unsure, other.copy, other.train);
+  }
   friend std::size_t hash_value(const PullKey& key) { return hash_value(key.train); }
 };
 
@@ -37,10 +43,15 @@ struct PullKey {
 // Several builders may try the same train at once. That is safe, because the catalog takes only the
 // first verdict.
 //
-// attempt.cpp has its phases, attempt_intake.cpp what it does with each module's fragment, and
-// attempt_claims.cpp its timeouts and what it promises.
+// attempt.cpp has its phases, attempt_intake.cpp what it does with each module's fragment,
+// attempt_choice.cpp which frames it pulls, and attempt_claims.cpp its timeouts and what it promises.
 class Attempt {
  public:
+  // What the builder's other attempts show.
+  struct Strain {
+    bool is_over_memory = false;  // They have come to need more than they were taken in with.
+    Instant storage_lags_until{};
+  };
   struct Context {
     const Config& config;
     ScheduleTimes times;
@@ -49,7 +60,9 @@ class Attempt {
     const FrontendWatch& frontends;
     const SavingProgress& progress;
     Delivery::Context delivery;
+    const Strain& strain;
     Analyst& analyst;
+    const LiveDesk& desk;
     ComputeWatch& compute;
     RecentPieces& recent;
     // Otherwise the tuning may have been replaced without this builder's knowledge.
@@ -73,6 +86,7 @@ class Attempt {
   void on_data(unsigned module, const FragmentData& data, const Bytes& payload);
   // As Node::landing.
   [[nodiscard]] Bytes landing(unsigned module, const FragmentData& data, std::size_t size);
+  [[nodiscard]] Pull pull_for(unsigned module, const Grant<PullKey>& grant) const;
   // `is_new`: the link to that front-end is younger than the train.
   void on_lack(unsigned module, const Lack& lack, bool is_new);
   void on_later(unsigned module) { delayed_.insert(module); }
@@ -122,6 +136,8 @@ class Attempt {
   [[nodiscard]] double backlog() const;
   // What it could be pulling or sending to storage now, in blocks.
   [[nodiscard]] double unstored() const;
+  // Of the memory that it would need for all frames, the part that it still may need.
+  [[nodiscard]] double memory_share() const;
 
   // How long it has waited for its own computing, for storage or for its turn to propose.
   [[nodiscard]] Duration waited() const;
@@ -139,13 +155,31 @@ class Attempt {
  private:
   // One module's fragment, as it arrives.
   struct Intake {
-    std::optional<IncomingFragment> fragment;  // From its offer until it is whole.
+    std::optional<IncomingFragment> fragment;  // From its offer until it has all frames.
     Digest summary;
     std::vector<std::uint32_t> offsets;  // Of the trains that are in it.
     std::uint32_t size = 0;
-    std::uint32_t received = 0;
+    std::uint32_t asked_through = 0;  // Where the stream that is being granted ends.
+    bool is_unsure = false;           // As in its PullKey.
+    Instant awaited_since{};
     bool is_handed_on = false;                 // Storage may have some of its bytes.
     Assignment assignment = Assignment::lead;  // By its front-end.
+
+    // If the run chooses frames.
+    bool has_summary = false;
+    BlockAssembly::Trains to_redo;  // Until all of their frames have come.
+    std::uint32_t sure_bytes = 0;   // Of its stream, through the last frame that is never shed.
+    bool was_whole = false;
+    bool may_have_changed = false;  // Its link has broken since its offer.
+  };
+
+  // All that the shortlist follows from.
+  struct Grounds {
+    ModuleSet modules;
+    bool knows_steps = false;
+    bool is_in_doubt = false;
+    std::size_t tunings = 0;
+    bool operator==(const Grounds&) const = default;
   };
 
   // Once the attempt is so old, it does without these modules.
@@ -159,12 +193,14 @@ class Attempt {
   [[nodiscard]] Instant due() const;
   [[nodiscard]] bool awaits_disks() const { return delivery_ && delivery_->awaits_disks(); }
   [[nodiscard]] Instant now() const { return context_.delivery.host.now(); }
-  [[nodiscard]] PullKey key() const { return {is_copy_, train_}; }
+  [[nodiscard]] PullKey key(unsigned module) const {
+ return {is_copy_, train_, intakes_[module].is_unsure}; }
   [[nodiscard]] ModuleSet silent_for(Duration span) const;
   [[nodiscard]] bool outbid() const { return now() < outbid_until_; }
   [[nodiscard]] bool most_assign(Assignment at_least) const;
   [[nodiscard]] Claim::Stage stage() const;
   void pull(unsigned module);
+  void ask_for_more(unsigned module);
   void stop_pulling(unsigned module);
   void ask_again(unsigned module);
   [[nodiscard]] std::uint32_t trains() const { return std::max(train_.count, 1U); }
@@ -177,6 +213,7 @@ class Attempt {
   void check_step_of_modules();
   void settle(std::vector<TrainStep> steps);
   void label_pieces();
+  void note_last_bytes(unsigned module);
   void on_last_bytes(unsigned module);
   void redo(BlockAssembly::Trains trains);
   void on_piece(unsigned module, std::optional<BlockAssembly::Trains> trains);
@@ -190,6 +227,22 @@ class Attempt {
   void advance_storing();
   void give_verdict(const Layout& layout);
   [[nodiscard]] bool awaits_stages() const;
+
+  void on_wanted_bytes(unsigned module);
+  void on_summary(unsigned module);
+  [[nodiscard]] Instant choice_due() const;
+  void choose();
+  void list_frames(const Run* run);
+  void follow_shortlist();
+  void call_whole(unsigned module);
+  void await_again(unsigned module);
+  [[nodiscard]] bool must_shed() const;
+  // True if it gives up the frames that the module has yet to send, and not the module.
+  bool make_do_with(unsigned module, Reason reason);
+  void hand_frames_to_assembly();
+  [[nodiscard]] bool knows_size_of(unsigned module) const;
+  // Of its fragments' bytes. `unknown` stands for a fragment's share until that is known.
+  [[nodiscard]] double wanted_share(double unknown) const;
 
   const Context& context_;
   TrainKey train_;
@@ -215,10 +268,15 @@ class Attempt {
   // By train, from `storing` on. Null for one that no module has.
   std::vector<std::shared_ptr<const Findings>> findings_;
   bool disowned_ = false;
+  std::optional<Shortlist> shortlist_;  // If the run chooses frames.
+  std::optional<Grounds> grounds_;      // From the first choice on.
+  ModuleSet judged_;                    // The assembly has their summaries.
+  Instant undecided_since_{};
 
-  // Each module is in one of these five.
+  // Each module is in one of these six.
   ModuleSet asking_;
   ModuleSet pulling_;
+  ModuleSet undecided_;  // Its summary has come, and no frame has been chosen yet.
   ModuleSet redoing_;  // It has arrived, and the builder is at work on it (Assembly::must_redo).
   ModuleSet whole_;
   ModuleSet lacking_;

@@ -80,6 +80,7 @@ Instant Attempt::next_timeout() const {
     if (timeout >= time) next = std::min(next, timeout);
   };
   at(outbid_until_);
+  at(choice_due());
   if (phase_ <= Phase::pulling) {
     at(started_ + context_.times.takeover);
     at(started_ + context_.times.lease);
@@ -142,7 +143,7 @@ std::vector<Claim> Attempt::renew_claims(Duration finish, bool is_queued) {
        .copy = is_copy_,
        .overloaded = most_are_pressed() && stragglers_.empty(),
        .whole = static_cast<std::uint8_t>(((whole_ | redoing_) - thinned_).size()),
-       .coming = static_cast<std::uint8_t>((unsettled() - unheard - thinned_).size()),
+       .coming = static_cast<std::uint8_t>(((unsettled() | undecided_) - unheard - thinned_).size()),
        .finish = finish,
        .lease = times.lease + rest,
        .awaits_disks = awaits_disks()});
@@ -166,10 +167,14 @@ double Attempt::backlog() const {
   if (phase_ > Phase::pulling) return 0;
   const Duration takeover = context_.times.takeover;
   double fragments = now() - started_ < takeover ? (asking_ - context_.frontends.gone()).size() : 0;
-  const ModuleSet coming = pulling_ - silent_for(takeover);
+  const double usual = shortlist_ ? context_.meter.usual_share() : 1;
+  fragments *= usual;
+  const ModuleSet coming = (pulling_ | undecided_) - silent_for(takeover);
   for (unsigned module = 0; module < shape_.modules; ++module) {
     if (!coming.contains(module)) continue;
-    fragments += 1 - static_cast<double>(intakes_[module].received) / intakes_[module].size;
+    const IncomingFragment& fragment = intakes_[module].fragment.value();
+    const double left = fragment.wanted() - fragment.received();
+    fragments += knows_size_of(module) ? left / intakes_[module].size : usual;
   }
   return fragments / shape_.modules;
 }
@@ -177,8 +182,8 @@ double Attempt::backlog() const {
 double Attempt::unstored() const {
   if (phase_ >= Phase::stored || is_standby()) return backlog();
   const double absent =
-      phase_ > Phase::pulling ? 0 : static_cast<double>(unsettled().size()) / shape_.modules;
-  return backlog() + std::max(0.0, delivery_->unstored() - absent);
+      phase_ > Phase::pulling ? 0 : static_cast<double>((unsettled() | undecided_).size()) / shape_.modules;
+  return backlog() + std::max(0.0, delivery_->unstored() - absent) * wanted_share(0);
 }
 
 Duration Attempt::waited() const { return phase_ > Phase::pulling ? now() - pulled_at_ : 0ns; }
@@ -189,7 +194,7 @@ bool Attempt::is_overdue() const {
 }
 
 std::optional<unsigned> Attempt::last_awaited() const {
-  if (unsettled().size() != 1 || (whole_ | redoing_).empty()) return std::nullopt;
+  if (unsettled().size() != 1 || (whole_ | redoing_ | undecided_).empty()) return std::nullopt;
   return unsettled().members().front();
 }
 
@@ -198,7 +203,7 @@ ModuleSet Attempt::silent_for(Duration span) const {
   const Instant since = now() - span;
   if (started_ >= since) return silent;
   for (const unsigned module : unsettled().members()) {
-    if (context_.meter.heard(module) < since) silent.insert(module);
+    if (std::max(context_.meter.heard(module), intakes_[module].awaited_since) < since) silent.insert(module);
   }
   return silent;
 }

@@ -35,13 +35,16 @@ void Attempt::on_offer(unsigned module, const Offer& offer) {
     const bool has_changed = !intake.offsets.empty() && intake.offsets != *offsets;
     if (intake.is_handed_on || (has_changed && !steps_.empty())) return abandon(Reason::none);
     intake.fragment.emplace(IncomingFragment::Label{train_.train, module, shape_,
-                                                    assembly_->train(0).frames(), *offsets, step_},
+                                                    assembly_->train(0).frames(), *offsets, step_, shortlist_.has_value()},
                             offer.summary.size, offer.summary.crc, offer.size);
     intake.summary = offer.summary;
     intake.offsets = *offsets;
     intake.size = offer.size;
-    intake.received = 0;
+    intake.has_summary = intake.was_whole = false;
+    intake.to_redo.clear();
+    judged_.erase(module);
   }
+  intakes_[module].may_have_changed = false;
   if (steps_.empty()) {
     evidence_.offer(module, offer, *offsets);
     missing_.offer(module, offer.gaps);
@@ -56,12 +59,17 @@ void Attempt::on_offer(unsigned module, const Offer& offer) {
 }
 
 Bytes Attempt::landing(unsigned module, const FragmentData& data, std::size_t size) {
-  if (!context_.grants.expects(frontend_node(module), key(), data.offset, size)) return {};
+  if (!context_.grants.expects(frontend_node(module), key(module), data.offset, size)) return {};
   return intakes_[module].fragment.value().landing(size);
 }
 
+Pull Attempt::pull_for(unsigned module, const Grant<PullKey>& grant) const {
+  return {train_, grant.offset, grant.size,
+          intakes_[module].fragment.value().sources({grant.offset, grant.size})};
+}
+
 void Attempt::on_data(unsigned module, const FragmentData& data, const Bytes& payload) {
-  const Bytes fresh = context_.grants.accept(frontend_node(module), key(), data.offset, payload);
+  const Bytes fresh = context_.grants.accept(frontend_node(module), key(module), data.offset, payload);
   if (fresh.empty()) return;
   check(phase_ == Phase::pulling && pulling_.contains(module), "granted bytes are being pulled");
   if (data.pressed) pressed_.insert(module);
@@ -69,14 +77,13 @@ void Attempt::on_data(unsigned module, const FragmentData& data, const Bytes& pa
   context_.meter.arrived(fresh.size(), intake.size, data.crowded);
   first_bytes_at_ = first_bytes_at_.value_or(now());
   IncomingFragment& fragment = intake.fragment.value();
-  const IncomingFragment::Progress progress = fragment.add(fresh);
-  intake.received = fragment.received();
-  switch (progress) {
+  switch (fragment.add(fresh)) {
     case IncomingFragment::Progress::more:
+      if (fragment.received() == intake.asked_through) ask_for_more(module);
       hand_on_start(module);
       break;
     case IncomingFragment::Progress::whole:
-      on_last_bytes(module);
+      shortlist_ ? on_wanted_bytes(module) : on_last_bytes(module);
       break;
     case IncomingFragment::Progress::damaged:
       ask_again(module);
@@ -88,13 +95,17 @@ void Attempt::on_data(unsigned module, const FragmentData& data, const Bytes& pa
   advance();
 }
 
-void Attempt::on_last_bytes(unsigned module) {
+void Attempt::note_last_bytes(unsigned module) {
   const Instant before = std::exchange(last_whole_at_, now());
   const Duration long_wait = std::max(ScheduleTimes::kMargin * (before - first_bytes_at_.value()),
                                       context_.times.takeover);
   const bool lags =
       !(whole_ | redoing_).empty() && !delayed_.contains(module) && now() - before > long_wait;
   laggard_ = lags ? std::optional(module) : std::nullopt;
+}
+
+void Attempt::on_last_bytes(unsigned module) {
+  note_last_bytes(module);
   stop_pulling(module);
   BlockAssembly::Trains trains =
       std::exchange(intakes_[module].fragment, std::nullopt).value().take();
@@ -136,11 +147,13 @@ void Attempt::on_piece(unsigned module, std::optional<BlockAssembly::Trains> tra
     return do_without(module, Reason::no_constants);
   }
   whole_.insert(module);
+  judged_.insert(module);
   if (!steps_.empty() && keeps_all_) hand_on(module);
 }
 
 void Attempt::on_lack(unsigned module, const Lack& lack, bool is_new) {
   if (!unsettled().contains(module)) return;
+  if (make_do_with(module, lack.reason)) return advance();
   const std::optional<std::vector<std::uint32_t>> rest = trains_outside(lack.gaps, trains());
   const std::span<const BlockGap> gaps = std::span(lack.gaps).first(rest ? lack.gaps.size() : 0);
   BlockGap others{.reason = lack.reason, .lost_packets = lack.lost_packets, .detail = lack.detail};
@@ -180,21 +193,32 @@ void Attempt::spare(unsigned module) {
 void Attempt::on_link(unsigned module, bool up) {
   claimed_stage_.reset();
   if (up) return;
+  intakes_[module].may_have_changed = true;
   if (pulling_.contains(module)) ask_again(module);
   on_assign(module, Assignment::lead);
 }
 
 void Attempt::pull(unsigned module) {
-  const Intake& intake = intakes_[module];
-  context_.grants.want(frontend_node(module), key(), intake.received, intake.size);
+  ask_for_more(module);
   context_.meter.begin(module);
+}
+
+void Attempt::ask_for_more(unsigned module) {
+  context_.grants.forget(frontend_node(module), key(module));
+  Intake& intake = intakes_[module];
+  const IncomingFragment& fragment = intake.fragment.value();
+  const bool is_judged = judged_.contains(module);
+  intake.is_unsure = is_judged && fragment.received() >= intake.sure_bytes;
+  intake.asked_through = is_judged && !intake.is_unsure ? intake.sure_bytes : fragment.wanted();
+  context_.grants.want(frontend_node(module), key(module), fragment.received(),
+                       intake.asked_through);
 }
 
 void Attempt::stop_pulling(unsigned module) {
   if (!pulling_.contains(module)) return;
   pulling_.erase(module);
   if (phase_ == Phase::polling) return;
-  context_.grants.forget(frontend_node(module), key());
+  context_.grants.forget(frontend_node(module), key(module));
   context_.meter.end(module);
 }
 
@@ -208,8 +232,10 @@ void Attempt::do_without(unsigned module, Reason reason) {
 }
 
 void Attempt::do_without(unsigned module, BlockGap others, std::span<const BlockGap> gaps) {
+  if (make_do_with(module, others.reason)) return;
   stop_pulling(module);
   asking_.erase(module);
+  judged_.erase(module);
   lacking_.insert(module);
   missing_.lack(module, std::move(others), gaps);
   delivery_->withdraw(module);

@@ -66,15 +66,13 @@ bool BlockAssembly::add(Trains trains) {
 void BlockAssembly::keep_chosen(unsigned module, std::span<const FrameResults* const> decided) {
   Trains kept;
   std::map<std::uint32_t, std::string> annexes;
-  bool is_cut = false;
   for (std::uint32_t offset = 0; offset < decided.size(); ++offset) {
     if (decided[offset] == nullptr) continue;
     auto [piece, annex] = train(offset).take_chosen(module, *decided[offset]);
-    is_cut = is_cut || piece.index.chunks.size() != train(offset).frames();
     kept.push_back(std::move(piece));
     if (!annex.empty()) annexes[offset] = std::move(annex);
   }
-  if (!is_cut && annexes.empty()) return;
+  if (train(0).recipe()->settings.keep == Keep::all && annexes.empty()) return;
   repack(kept, join_annexes(annexes));
   pieces_[module] = {kept.front().bytes, kept.front().crc};
 }

@@ -32,7 +32,7 @@ class BlockAssembly {
   // Stages cannot have those of the trains that are not to be redone.
   void skip_stages_unless_redone(const Trains& trains);
 
-  // Drops the frames that were called blank from the module's piece, and adds the frame notes.
+  // Makes the module's piece anew, of the frames that are kept and the frame notes.
   // `decided` is by offset, and null for the trains that the module lacks.
   void keep_chosen(unsigned module, std::span<const FrameResults* const> decided);
 

@@ -115,7 +115,9 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                frontends_,
                progress_,
                {host, timer_, storage_, log_, config},
+               strain_,
                analyst_,
+               desk_,
                compute_,
                recent_,
                [this] { return mirror_.in_contact(); },
@@ -225,6 +227,7 @@ Duration Builder::on_tick() {
   meter_.on_tick();
   timer_.on_tick();
   verdicts_.on_tick();
+  note_strain();
   tend_attempts();
   if (host_.now() - claimed_ >= context_.times.renewal) send_claims();
   if (mirror_.catalog().open_runs().empty()) analyst_.rest();
@@ -236,6 +239,16 @@ Duration Builder::on_tick() {
   admission_.on_tick(kTick);
   grant();
   return kTick;
+}
+
+void Builder::note_strain() {
+  strain_.is_over_memory =
+      attempts_.all().size() > 1 && attempts_.load().reserved > config_.hall.builder_memory_bytes;
+  for (const TrainKey train : attempts_.heads()) {
+    const Attempt& attempt = attempts_.all().at(train).attempt;
+    if (attempt.is_standby() || attempt.waited() <= config_.detector.buffer / 2) continue;
+    strain_.storage_lags_until = host_.now() + config_.detector.buffer;
+  }
 }
 
 void Builder::tend_attempts() {
@@ -566,7 +579,7 @@ void Builder::send_claims(std::optional<TrainKey> only) {
 
 void Builder::grant() {
   grants_.grant([this](NodeId sender, const Grant<PullKey>& grant) {
-    host_.send(sender, Pull{grant.key.train, grant.offset, grant.size});
+    host_.send(sender, attempts_.all().at(grant.key.train).attempt.pull_for(sender.index, grant));
   });
 }
 

@@ -45,6 +45,7 @@ class Builder : public Node {
   void on_transfer_ended(unsigned node, const PieceKey& key, bool accepted);
   void review(TrainKey train, const Attempt& attempt);
   void tend_attempts();
+  void note_strain();
   void drop(TrainKey train);
   void close(TrainKey train);
   void abandon(TrainKey train, Reason reason);
@@ -85,6 +86,7 @@ class Builder : public Node {
   GrantScheduler<PullKey> grants_;
   ComputeWatch compute_{host_};
   SavingProgress progress_;
+  Attempt::Strain strain_;
   Attempt::Context context_;
   OpenAttempts attempts_{config_};
   Admission admission_{host_, config_, mirror_, storage_, meter_, attempts_};

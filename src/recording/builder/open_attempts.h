@@ -38,7 +38,7 @@ class OpenAttempts {
   };
   struct Open {
     Attempt attempt;
-    std::uint64_t memory = 0;  // That it needs until it is stored.
+    std::uint64_t memory = 0;  // That it needs until it is stored, if it keeps all frames.
     Listing listing;
     bool has_changed = false;
     bool is_untold = false;

@@ -30,11 +30,14 @@ class IntakeMeter {
   void note_train() { measured_ = true; }
   // An attempt has pulled these. It waited far longer for `laggard` than for all the others.
   void note_modules(ModuleSet pulled, std::optional<unsigned> laggard);
+  // An attempt has chosen to pull this share of its fragments' bytes.
+  void note_share(double share) { usual_share_ += (share - usual_share_) / 2; }
   void on_tick() { advance(); }
 
   // The module that has been so in the last trains that had it.
   [[nodiscard]] std::optional<unsigned> laggard() const;
-  // Nothing if it has not been measured lately.
+  [[nodiscard]] double usual_share() const { return usual_share_; }
+  // With all of its frames. Nothing if it has not been measured lately.
   [[nodiscard]] std::optional<Duration> train_time() const;
   // At that speed. Zero if it is not known.
   [[nodiscard]] Duration time_for(std::size_t bytes) const;
@@ -53,6 +56,7 @@ class IntakeMeter {
   std::vector<Module> modules_;
   unsigned fragments_ = 0;      // Being pulled, from all modules.
   std::size_t fragment_bytes_;  // Of the latest.
+  double usual_share_ = 1;
   unsigned laggard_ = 0;
   unsigned lags_ = 0;  // In a row.
   Instant lagged_at_{};

@@ -28,6 +28,7 @@ REASONS = np.array(
         "crowded",
         "tuning in doubt",
         "bad readout",
+        "shed",
     ]
 )
 JUNGFRAU = {"gain_stages": "jungfrau", "name": "HLS_DET_AGIPD1M-1"}
