@@ -142,6 +142,15 @@ const char* flaw_in_notes(const Run& run, const LedgerRow& row, unsigned module,
   return nullptr;
 }
 
+// By position, as the ledger or else the piece has them. Empty if neither does.
+std::vector<FrameReason> recorded_reasons(const LedgerRow& row, const Bytes& piece) {
+  if (row.result && !row.result->by_frame.reasons.empty()) return row.result->by_frame.reasons;
+  const auto index = read_piece_index(piece.span(), piece.size());
+  const auto annexes = index ? read_annexes(piece, *index) : std::nullopt;
+  if (!annexes || !annexes->contains(row.offset)) return {};
+  return annexes->at(row.offset).notes.reasons;
+}
+
 }  // namespace
 
 void Checker::check_frames(const Run& run, const Train& train) {
@@ -234,6 +243,22 @@ void Checker::check_frames(const Run& run, const Train& train, const LedgerRow& 
     if (settings.keep == Keep::all || row.frames == settings.shape.frames ||
         tuning->is_hit(most_lit, settings.shape.modules * pixels)) {
       kept.push_back(position);
+    }
+  }
+  if (const auto reasons = recorded_reasons(row, first);
+      std::ranges::count(reasons, FrameReason::shed) != 0) {
+    const std::vector<unsigned> due = std::exchange(kept, {});
+    for (unsigned at = 0; at < reasons.size(); ++at) {
+      const bool is_hit = settings.keep == Keep::spots
+                              ? spots.counts[at] >= tuning->spots.min_spots
+                              : tuning->is_hit(lit[at], settings.shape.modules * pixels);
+      if (is_kept(reasons[at])) {
+        kept.push_back(at);
+      } else if (is_hit || settings.audits(row.train, at)) {
+        return world_.fail("{} has shed a hit or an audited frame", name);
+      } else if (reasons[at] != FrameReason::shed && std::ranges::count(due, at) != 0) {
+        return world_.fail("{} calls a frame blank that could not be judged", name);
+      }
     }
   }
   if (row.frames != kept.size()) return world_.fail("{} names a wrong number of frames", name);

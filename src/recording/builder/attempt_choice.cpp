@@ -94,7 +94,7 @@ void Attempt::list_frames(const Run* run) {
     // A tuning that came too late to cut the block begins inside it.
     const bool is_retuned = offset != 0 && run != nullptr &&
                             !was_made_with(id_, run->tuning_at(train_.train + offset * step_));
-    if (settings.judges_frames() && (grounds_.value().is_in_doubt || is_retuned)) {
+    if (settings.keep != Keep::all && (grounds_.value().is_in_doubt || is_retuned)) {
       train.doubt_tuning();
     }
     const LiveTrain live =

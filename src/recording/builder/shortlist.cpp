@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
+
 namespace trainline {
 
 Shortlist::Shortlist(std::uint32_t trains, unsigned frames)
