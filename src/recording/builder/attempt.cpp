@@ -49,7 +49,7 @@ Attempt::Attempt(const Context& context, const Run& run, TrainKey train, bool is
       id_(attempt_with(run.tuning_at(train.train), context.delivery.host.random())),
       shape_(run.settings.shape),
       is_copy_(is_copy),
-      keeps_all_(run.settings.keep == Keep::all),
+      keeps_all_(!run.settings.reworks_pieces()),
       started_(now()),
       early_(std::max<Duration>(
           run.settings.beat.trigger_of(run.last_of(train)) - context.delivery.host.wall(), 0ns)),
