@@ -148,11 +148,11 @@ TEST_P(Encoding, LosslessFramesOfAnOldTuningAreMeasuredAgain) {
   EXPECT_EQ(with_results(record_with_unheard_tuning(Processing::offset)), kTrains);
 }
 
-TEST_P(Encoding, CountsOfAnOldTuningGiveNoResultAndAreAllKept) {
+TEST_P(Encoding, CountsOfAnOldTuningAreMadeAgainFromTheirRawFrames) {
   const auto& run = record_with_unheard_tuning(Processing::photons);
-  EXPECT_EQ(with_results(run), 20U);
+  ASSERT_EQ(with_results(run), kTrains);
   for (TrainId train = run.first + 20; train <= run.last.value(); ++train) {
-    EXPECT_EQ(verdict(run, train).frames, run.settings.frames());
+    EXPECT_EQ(verdict(run, train).frames, verdict(run, train).result.value().hits);
   }
 }
 

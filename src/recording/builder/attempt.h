@@ -170,7 +170,7 @@ class Attempt {
     BlockAssembly::Trains to_redo;  // Until all of their frames have come.
     std::uint32_t sure_bytes = 0;   // Of its stream, through the last frame that is never shed.
     bool was_whole = false;
-    bool may_have_changed = false;  // Its link has broken since its offer.
+    bool may_have_changed = false;  // Its front-end may no longer have what it offered.
   };
 
   // All that the shortlist follows from.

@@ -17,6 +17,10 @@ constexpr std::array kNotKept{Reason::overload,     Reason::not_read_out,
 void Attempt::on_offer(unsigned module, const Offer& offer) {
   stopwatch_.offered_by(module);
   if (offer.pressed) pressed_.insert(module);
+  if (offer.summary != intakes_[module].summary) {
+    intakes_[module].may_have_changed = true;
+    if (pulling_.contains(module)) ask_again(module);
+  }
   if (!asking_.contains(module) || offer.summary.size == 0 || offer.summary.size >= offer.size ||
       offer.size > IncomingFragment::most_bytes(shape_, trains())) {
     return;
@@ -27,6 +31,11 @@ void Attempt::on_offer(unsigned module, const Offer& offer) {
     do_without(module, Reason::other_ids);
     advance();
     return;
+  }
+  const std::uint32_t basis = assembly_->train(0).recipe()->bases[module];
+  if (std::ranges::count(offer.recountable, basis) != std::ssize(offer.recountable)) {
+    context_.delivery.host.send(frontend_node(module), Recount{train_});
+    return on_later(module);
   }
   // It can offer the same frames encoded anew, and storage would mix the two. Or it has other
   // trains than the pieces of this attempt say.

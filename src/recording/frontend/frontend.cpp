@@ -61,6 +61,7 @@ void Frontend::on_message(NodeId from, const Message& message, const Bytes& payl
                         },
                         [&](const Propose& propose) { relay(builder, propose); },
                         [&](const Closed& closed) { receive(builder, closed); },
+                        [&](const Recount& recount) { recounter_.begin(recount.train); },
                         [&](const Peek& peek) { digitizer_.on_peek(from, peek); },
                         [&](const StepFinding& finding) { digitizer_.on_finding(finding); },
                         [](const auto& /*other*/) {}},

@@ -4,6 +4,7 @@
 #include "frontend/dispatch/dispatcher.h"
 #include "frontend/dispatch/fragment_buffer.h"
 #include "frontend/readout/digitizer.h"
+#include "frontend/recounter.h"
 #include "protocol/mirror/catalog_mirror.h"
 #include "protocol/mirror/verdict_queue.h"
 
@@ -47,6 +48,7 @@ class Frontend : public Node {
   BlockCutter cutter_;
   Digitizer digitizer_;
   Dispatcher dispatcher_;
+  Recounter recounter_{host_, recipes_, buffer_, std::bind_front(&Dispatcher::on_change, &dispatcher_)};
   VerdictQueue verdicts_{host_, mirror_, 0};  // That builders have passed on.
   Instant tended_{};
   bool owes_report_ = false;

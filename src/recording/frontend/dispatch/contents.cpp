@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "processing/module/module_encoder.h"
 #include "protocol/block_evidence.h"
 
 namespace trainline {
@@ -38,6 +39,8 @@ KeptTrain::KeptTrain(Load& load, Instant now, EncodedTrain frames, Evidence show
 
 KeptTrain::~KeptTrain() { load_ = {load_.trains - 1, load_.bytes - bytes}; }
 
+bool KeptTrain::can_be_recounted() const { return encoded.read && !encoded.read->empty(); }
+
 void Contents::add(SharedTrain train) {
   ++kept_;
   bytes_ += train->bytes;
@@ -57,6 +60,12 @@ void Contents::add_gap(const WhyGone& why) {
                    .reason = why.reason,
                    .lost_packets = why.lost_packets,
                    .detail = why.detail});
+}
+
+void Contents::replace(std::uint32_t offset, SharedTrain train) {
+  bytes_ += train->bytes - trains_.at(offset)->bytes;
+  trains_[offset] = std::move(train);
+  stream_.reset();
 }
 
 void Contents::let_go() {
@@ -84,6 +93,11 @@ void Contents::describe(Offer& offer) const {
   offer.size = static_cast<std::uint32_t>(sent.size());
   offer.summary = {sent.summary_bytes(), sent.summary_crc()};
   offer.gaps = gaps_;
+  for (const SharedTrain& train : trains_) {
+    if (!train || !train->can_be_recounted()) continue;
+    const std::uint32_t basis = train->encoded.summary.basis.value();
+    if (std::ranges::count(offer.recountable, basis) == 0) offer.recountable.push_back(basis);
+  }
   const auto evidence = parts_of(trains_, &KeptTrain::evidence);
   set_evidence(offer, std::span(evidence.data(), evidence.size()));
 }

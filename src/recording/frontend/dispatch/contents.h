@@ -36,6 +36,9 @@ class KeptTrain {
   KeptTrain(const KeptTrain&) = delete;
   KeptTrain& operator=(const KeptTrain&) = delete;
 
+  // Its chunks are counts, and it still has the frames that they were made of.
+  [[nodiscard]] bool can_be_recounted() const;
+
   const Instant since;
   const EncodedTrain encoded;
   const Evidence evidence;
@@ -55,6 +58,8 @@ class Contents {
   // One of these for each train, in order.
   void add(SharedTrain train);
   void add_gap(const WhyGone& why);
+  // The same train, encoded anew.
+  void replace(std::uint32_t offset, SharedTrain train);
   // Frees the frames. The gaps stay.
   void let_go();
 

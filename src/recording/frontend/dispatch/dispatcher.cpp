@@ -119,10 +119,14 @@ Duration Dispatcher::rest() const {
   return queueing_ ? 0ns : std::min(times_.takeover - oldest, times_.takeover / 3);
 }
 
-void Dispatcher::on_readout(TrainKey train, Fragment& fragment) {
+void Dispatcher::on_change(TrainKey train, const Fragment& fragment) {
   for (const unsigned builder : fragment.claimants | std::views::keys) {
     answer(builder, train, fragment);
   }
+}
+
+void Dispatcher::on_readout(TrainKey train, Fragment& fragment) {
+  on_change(train, fragment);
   bunch_.push_back(train);
   if (const Duration wait = board_.until_bunch_ends(train.train); wait > 0ns) {
     // In case the bunch's last train never comes.

@@ -43,6 +43,8 @@ class Dispatcher {
 
   // The fragment has been read out, or has failed to be.
   void on_readout(TrainKey train, Fragment& fragment);
+  // Its builders are told what has become of it.
+  void on_change(TrainKey train, const Fragment& fragment);
   void heard_from(unsigned builder);
   void on_quote(unsigned builder, const Quote& quote);
   void on_claim(unsigned builder, const Claim& claim, Fragment& fragment);

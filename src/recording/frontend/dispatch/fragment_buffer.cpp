@@ -4,6 +4,8 @@
 #include <memory>
 #include <utility>
 
+#include "processing/module/module_encoder.h"
+
 namespace trainline {
 
 using Group = FragmentIndex::Group;
@@ -21,6 +23,10 @@ FragmentBuffer::FragmentBuffer(Host& host, const Config& config, TrainLog& log)
       anteroom_(config.detector.beat.step) {}
 
 SharedTrain FragmentBuffer::keep(EncodedTrain encoded, const Evidence& evidence) {
+  if (encoded.read) read_.push_back(encoded.read);
+  for (; !read_.empty() && (read_.size() > slots() || read_.front().expired()); read_.pop_front()) {
+    if (const auto frames = read_.front().lock()) frames->clear();
+  }
   return std::make_shared<KeptTrain>(load_, host_.now(), std::move(encoded), evidence);
 }
 

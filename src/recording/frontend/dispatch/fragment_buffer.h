@@ -1,6 +1,8 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <deque>
+#include <memory>
 #include <optional>
 #include <set>
 
@@ -31,7 +33,7 @@ class FragmentBuffer {
   // Drops old fragments for the sake of a new train. If an overload has already spent bytes on
   // every old one, it returns why the new train must go instead.
   std::optional<Reason> make_room(TrainKey train, std::size_t bytes, bool catching_up);
-  // Call after `make_room`.
+  // Call after `make_room`. Beside their counts, `buffer_s` of trains keep their raw frames.
   SharedTrain keep(EncodedTrain encoded, const Evidence& evidence);
   // Of a train that travels singly. True if it now waits in the anteroom, and needs no tending yet.
   bool set_aside(TrainKey train, const SharedTrain& frames);
@@ -128,6 +130,7 @@ class FragmentBuffer {
   Fragments fragments_;
   IndexedMap<TrainKey, Fragment*> present_;
   std::set<TrainKey> blocks_;
+  std::deque<std::weak_ptr<std::vector<ReadFrame>>> read_;  // Of those, the oldest first.
   std::uint32_t longest_block_ = 0;  // Of all that there have been.
   FragmentIndex index_;
   Anteroom anteroom_;

@@ -107,11 +107,12 @@ void EncodingQueue::finish(Job& job) {
     const std::shared_ptr<Train> train = std::move(begun_.front());
     begun_.pop_front();
     keys_.erase(train->key);
-    hooks_.encoded(
-        train->key,
-        {train->encoder->gather(train->key.train, {train->parts.data(), train->parts.size()}),
-         train->encoder},
-        train->evidence);
+    EncodedTrain encoded =
+        train->encoder->gather(train->key.train, {train->parts.data(), train->parts.size()});
+    if (encoded.summary.form == Processing::photons) {
+      encoded.read = std::make_shared<std::vector<ReadFrame>>(std::move(train->frames));
+    }
+    hooks_.encoded(train->key, {std::move(encoded), train->encoder}, train->evidence);
   }
 }
 

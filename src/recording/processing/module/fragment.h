@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -35,12 +36,16 @@ struct EncodedFrames {
   std::vector<FrameSummary> summaries;
 };
 
+struct ReadFrame;
+
 // What a front-end keeps of one train. Its bytes are in segments, since several threads have made
 // them.
 struct EncodedTrain {
   OftenOne<Bytes> segments;
   OftenOne<Chunk> chunks;
   TrainSummary summary;
+  // If its chunks are counts: the frames as they were read out. The buffer empties it in time.
+  std::shared_ptr<std::vector<ReadFrame>> read;
 
   // About what it adds to a fragment.
   [[nodiscard]] std::size_t size() const;

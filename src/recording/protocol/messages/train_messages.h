@@ -38,6 +38,8 @@ struct Offer {
   // of the fragment's later trains (protocol/block_evidence.h).
   std::vector<BlockGap> gaps;
   std::vector<Evidence> block_evidence;
+  // Each TrainSummary::basis of those counts whose raw frames the front-end still has.
+  std::vector<std::uint32_t> recountable;
 };
 
 // The front-end will never deliver this fragment.
@@ -130,6 +132,12 @@ struct Claims {
   Quote quote;
   std::vector<Claim> claims;
   Duration last_heard{};  // How long ago the builder last had word from this front-end.
+};
+
+// The fragment's photons were counted with another tuning than the builder's. The front-end should
+// offer it anew without loss, for the builder to count.
+struct Recount {
+  TrainKey train;
 };
 
 // The builder gives the train up, and nobody should try again. With no reason, it only stands down
