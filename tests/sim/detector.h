@@ -4,6 +4,8 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <utility>
+#include <vector>
 
 #include "protocol/constants/constants_cache.h"
 #include "sim/world.h"
@@ -23,6 +25,22 @@ struct PureNoise {
   PureNoise(const PureNoise&) = delete;
   PureNoise& operator=(const PureNoise&) = delete;
   static inline bool is_on = false;
+};
+
+// While one of these exists, frames are bright, with a background that varies by half. A twentieth
+// of them are hits, with one spot in each module. In a burst, 60% are.
+struct Crystals {
+  static constexpr unsigned kAduPerPhoton = 40;
+
+  Crystals() { bursts.emplace(); }
+  ~Crystals() { bursts.reset(); }
+  Crystals(const Crystals&) = delete;
+  Crystals& operator=(const Crystals&) = delete;
+
+  static bool is_in_burst(TrainId train);
+  static bool is_hit(TrainId train, unsigned position);
+  // The first and the last train of each. Add one only before its trains are triggered.
+  static inline std::optional<std::vector<std::pair<TrainId, TrainId>>> bursts;
 };
 
 class Module final : public FrameMaker {

@@ -5,17 +5,18 @@ from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 
 import h5py
+import karabo_bridge
 import numpy as np
 import pytest
 import reference
 import science
 from device_halls import trainline
-from halls import scale_link
 from measured import MEASURED, needs_measured
 from science import ADU_PER_PHOTON, result, stored
 
 from trainline_check.judge import spots as model
-from trainline_check.rig import faults
+from trainline_check.rig import faults, viewers
+from trainline_check.rig.waiting import wait_for
 
 REASONS = np.array(
     [
@@ -32,6 +33,7 @@ REASONS = np.array(
     ]
 )
 JUNGFRAU = {"gain_stages": "jungfrau", "name": "HLS_DET_AGIPD1M-1"}
+LINK_TO_RAW = 2.2 / 3.69  # A link of 2.2 Gbit/s, and the raw frames of an AGIPD module.
 GEOMETRY = "[geometry]\ndistance_mm = 120\nwavelength_angstrom = 1.3\n"
 
 
@@ -104,6 +106,11 @@ def true_hits(hall, run):
     return np.array([np.isin(range(hall.spec.shape.frames), line["hits"]) for line in lines])
 
 
+def sent_by_front_ends(hall):
+    nodes = hall.cli.status()
+    return sum(nodes[node]["sent_bytes"] for node in hall.spec.nodes("frontend"))
+
+
 def record_through_deaths_and_tunings(hall, seconds, *options):
     """The run lasts so long, and also until the last tuning holds."""
     recording = hall.record("--keep", "spots", *options)
@@ -123,11 +130,14 @@ def record_through_deaths_and_tunings(hall, seconds, *options):
 def test_decisions_equal_the_models_while_builders_die_and_settings_change(rig, tmp_path):
     hall = science.start(rig, detector_keys=crystals(10))
     constants = calibrated(hall)
+    before = sent_by_front_ends(hall)
     run = record_through_deaths_and_tunings(hall, 8)
+    sent = (sent_by_front_ends(hall) - before) / (run["complete"] * hall.spec.shape.train_bytes)
     data = science.fetch(hall, run, tmp_path / "run")
     reasons = check_decisions(hall, run, data, constants)
     assert run["also_keep"] == 1 and set(reasons.ravel()) == {"blank", "hit", "audit"}
     assert np.array_equal(reasons == "hit", true_hits(hall, run))
+    assert sent < np.mean(reasons != "blank") + 0.1
 
     known = result(data, "known") == 1
     assert np.array_equal(REASONS[result(data, "frames.reason")][known], reasons[known])
@@ -142,6 +152,30 @@ def test_decisions_equal_the_models_while_builders_die_and_settings_change(rig, 
     check_decisions(hall, run, data := science.RunDirectory(tmp_path / "rebuilt"), constants)
     audited = noted(data, 2, "frames.audited").reshape(reasons.shape) == 1
     assert np.array_equal(noted(data, 2, "audit.data"), (raw + constants.offset[2])[audited])
+
+
+def test_viewers_are_shown_blanks_too(rig, tmp_path):
+    hall = science.start(rig, detector_keys=crystals(40))
+    constants = calibrated(hall)
+    hall.cli("tune", "--spots", 5000).ok()
+    run = hall.cli("run", "start", "--keep", "spots", "--also-keep", 0).ok().one()
+
+    def corrected(train, position):
+        (raw,) = science.true_frames(hall, run | {"first_train": train, "last_train": train})
+        return reference.correct(raw, constants, False)[0][:, position] / ADU_PER_PHOTON
+
+    wait_for("the run", lambda: hall.cli("live", "--trains", 1).one()["run"] == run["run"])
+    seen = hall.cli("live", "--image", tmp_path / "image.npy").ok().one()
+    assert set(seen["reasons"]) == {"blank"}
+    wanted = corrected(seen["train_id"], seen["position"])
+    np.testing.assert_allclose(np.load(tmp_path / "image.npy"), wanted, rtol=1e-6)
+    with (
+        viewers.bridge(hall, "--frames", 7) as bridge,
+        karabo_bridge.Client(bridge.endpoint, timeout=20) as reader,
+    ):
+        data, meta = (it[viewers.BRIDGE_SOURCE] for it in reader.next())
+    wanted = corrected(meta["timestamp.tid"], 7)
+    np.testing.assert_allclose(data["image.data"][0], wanted, rtol=1e-6)
 
 
 def test_salvage_without_a_catalog_gives_the_same_record(rig, tmp_path):
@@ -227,18 +261,21 @@ def test_spots_are_counted_between_runs_and_bad_settings_are_refused(rig):
 
 @pytest.mark.hall_only
 @pytest.mark.parametrize(("processing", "shrinks"), [("offset", 10), ("photons", 20)])
-def test_storage_links_that_carry_a_quarter_lose_no_train(
+def test_links_that_cannot_carry_the_blanks_lose_no_train(
     rig, tmp_path, record_property, processing, shrinks
 ):
-    spec = rig.spec(synthetic=True, rows=32, cols=32, detector_keys=crystals(35))
+    spec = rig.spec(synthetic=True, rows=32, cols=32, detector_keys=crystals(35), fixed_buffer=False)
     nodes = spec.nodes("frontend", "builder", "storage")
     hall = rig.start(spec, dark=False, apart=nodes)
     constants = calibrated(hall, 32)
     quarter = spec.shape.train_bytes * spec.rate_hz / 4 / spec.storage
+    link = spec.shape.train_bytes * spec.rate_hz / spec.shape.modules * LINK_TO_RAW
     for node in nodes:
-        speed = quarter if node.startswith("storage") else scale_link(spec)
+        speed = min(quarter, link) if node.startswith("storage") else link
         rig.stack.enter_context(rig.network.capped(node, speed))
+    before = sent_by_front_ends(hall)
     run = record_through_deaths_and_tunings(hall, 60, "--processing", processing)
+    sent = (sent_by_front_ends(hall) - before) / (run["complete"] * spec.shape.train_bytes)
     files = hall.cli.config.parent.glob(f"data/storage-*/runs/r{run['run']:04}/**/*")
     share = sum(file.stat().st_size for file in files) / (run["complete"] * spec.shape.train_bytes)
     data = science.fetch(hall, run, tmp_path / "run")
@@ -247,8 +284,9 @@ def test_storage_links_that_carry_a_quarter_lose_no_train(
         reasons = check_decisions(hall, run, data, constants, mapper=pool.map)
     hits = true_hits(hall, run)
     kept = np.mean(reasons[hits] == "hit")
-    record_property("spots", f"{hits.mean():.2%} hits, {kept:.2%} kept, {share:.2%} of the bytes")
-    assert kept >= 0.99 and 0 < share < 1 / shrinks
+    record_property("spots", f"{hits.mean():.2%} hits, {kept:.2%} kept")
+    record_property("bytes", f"{sent:.2%} sent, {share:.2%} stored")
+    assert kept >= 0.99 and 0 < share < 1 / shrinks and sent < 0.1
 
 
 def judged_by_a_hall(rig, tmp_path, frames, constants, **detector):
