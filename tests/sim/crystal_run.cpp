@@ -123,8 +123,7 @@ CrystalRun::Figures CrystalRun::finish() {
       is_usual = is_usual && row.outcome == Outcome::complete && !Crystals::is_in_burst(row.train);
       for (unsigned at = 0; at < run_->settings.frames(); ++at) {
         const FrameReason reason = row.result ? row.result->by_frame.reasons.at(at) : FrameReason{};
-        const bool is_stored =
-            row.result ? is_kept(reason) : row.frames == run_->settings.frames();
+        const bool is_stored = row.result ? is_kept(reason) : row.frames == run_->settings.frames();
         const bool is_hit = Crystals::is_hit(row.train, at);
         figures.hits += is_hit ? 1 : 0;
         figures.kept_hits += is_hit && is_stored ? 1 : 0;

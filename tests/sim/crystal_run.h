@@ -12,7 +12,8 @@ namespace trainline::sim {
 // A hall for the scene of Crystals at 10 Hz, with the default buffers.
 Plan crystal_hall(unsigned modules, unsigned builders, unsigned storage);
 
-// A run that keeps spots, on links that need `link_load` of their time for all of a module's frames.
+// A run that keeps spots, on links that need `link_load` of their time for all of a module's
+// frames.
 class CrystalRun {
  public:
   struct Figures {
@@ -26,7 +27,8 @@ class CrystalRun {
     double attempts = 0;  // For a train.
   };
 
-  // It takes a dark run, measures a piece, and starts. A burst of 3 s comes every 15 s from the 5th.
+  // It takes a dark run, measures a piece, and starts. A burst of 3 s comes every 15 s from the
+  // 5th.
   CrystalRun(Hall& hall, double link_load, StartRequest request);
   ~CrystalRun() { hall_.network.tap = nullptr; }
   CrystalRun(const CrystalRun&) = delete;

@@ -66,7 +66,7 @@ constexpr bool is_kept(FrameReason reason) {
   return reason != FrameReason::blank && reason != FrameReason::shed;
 }
 inline constexpr std::array<std::string_view, 10> kFrameReasons{
-    "unknown", "blank",           "hit",        "audit", "module missing", "no constants",
+    "unknown", "blank",           "hit",         "audit", "module missing", "no constants",
     "crowded", "tuning in doubt", "bad readout", "shed"};
 constexpr std::string_view name_of(FrameReason reason) {
   return kFrameReasons[raw(reason) < kFrameReasons.size() ? raw(reason) : 0];

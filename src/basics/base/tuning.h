@@ -159,7 +159,7 @@ struct FrameResults {
     return is_measured(position) &&
            (position >= reasons.size() || (reasons[position] != FrameReason::crowded &&
                                            reasons[position] != FrameReason::bad_readout &&
- reasons[position] != FrameReason::shed));
+                                           reasons[position] != FrameReason::shed));
   }
   bool operator==(const FrameResults&) const = default;
 };

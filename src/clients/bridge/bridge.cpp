@@ -79,7 +79,9 @@ class Bridge final : public Node {
       clients_.clear();
       return kIdleTick;
     }
-    if (!feed_) feed_.emplace(host_, config_, LiveFeed::Options{.frames = true, .align = true, .choice = options_.frames});
+    if (!feed_)
+      feed_.emplace(host_, config_,
+                    LiveFeed::Options{.frames = true, .align = true, .choice = options_.frames});
     feed_->on_tick();
     fetch();
     return kBusyTick;

@@ -39,7 +39,7 @@ class LiveFeed final : public Node {
     bool align = false;                  // Keep the detector sampled between runs.
     bool clocks = false;                 // clock_lag will be used.
     std::optional<std::uint32_t> group;  // These two are as in Watch.
-    FrameChoice choice;  // Until next_frames names another.
+    FrameChoice choice;                  // Until next_frames names another.
     // Called for every attempt at a train.
     std::function<void(NodeId builder, const LiveTrain&)> on_built;
     // Called once for each train, however often it is retried. Builders finish slightly out of
@@ -84,7 +84,9 @@ class LiveFeed final : public Node {
 
   void receive(NodeId from, const LiveTrain& train);
   void receive(const FramesReply& reply, const Bytes& payload);
-  [[nodiscard]] Watch watch() const { return {options_.frames, options_.align, options_.group, options_.choice}; }
+  [[nodiscard]] Watch watch() const {
+    return {options_.frames, options_.align, options_.group, options_.choice};
+  }
   void renew();
   void ask();
 

@@ -196,9 +196,11 @@ std::vector<std::string> warnings(const RunSummary& summary) {
         fmt::format("Stage {} has no result for {}.", stage, count_text(trains, "train")));
   }
   if (const std::uint64_t partial = run.tally.partial; partial != 0 && run.harvest.frames != 0) {
-    lines.push_back(fmt::format(
-        "The hits and intensities of {} are of fewer modules.{}", count_text(partial, "train"),
-        run.settings.judges_frames() && run.harvest.shed_frames == 0 ? " Every frame that might be a hit was kept." : ""));
+    lines.push_back(fmt::format("The hits and intensities of {} are of fewer modules.{}",
+                                count_text(partial, "train"),
+                                run.settings.judges_frames() && run.harvest.shed_frames == 0
+                                    ? " Every frame that might be a hit was kept."
+                                    : ""));
   }
   if (!summary.why_gains_misfit.empty()) {
     lines.push_back(

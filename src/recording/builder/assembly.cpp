@@ -125,7 +125,7 @@ LiveTrain Assembly::measure(ModuleSet present) const {
                  .adu_per_photon = settings.conversion.adu_per_photon,
                  .triggered = triggered_,
                  .keep = settings.keep,
- .at_hand = at_hand_};
+                 .at_hand = at_hand_};
   if (!present.empty()) {
     for (const Chunk& chunk : piece(present.members().front()).index.chunks) {
       live.pulses.emplace_back(pulse_at(settings.pulses, chunk.position)).cell = chunk.cell();
@@ -257,8 +257,9 @@ std::vector<Spot> Assembly::spots(ModuleSet present) const {
 FrameResults Assembly::decide(const LiveTrain& live) const {
   if (live.keep == Keep::all) return {.reasons = std::vector(frames_, FrameReason::unknown)};
   if (live.result) return live.result->by_frame;
-  FrameResults decided{.spots = std::vector<std::uint16_t>(recipe_->seeks_spots() ? frames_ : 0, kUnsearched),
-          .reasons = std::vector(frames_, FrameReason::tuning_in_doubt)};
+  FrameResults decided{
+      .spots = std::vector<std::uint16_t>(recipe_->seeks_spots() ? frames_ : 0, kUnsearched),
+      .reasons = std::vector(frames_, FrameReason::tuning_in_doubt)};
   shed_absent(decided.reasons);
   return decided;
 }

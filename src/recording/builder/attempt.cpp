@@ -86,9 +86,9 @@ void Attempt::release() {
   delivery_.reset();
   assembly_.reset();
   for (Intake& intake : intakes_) {
- intake.fragment.reset();
- intake.to_redo.clear();
-}
+    intake.fragment.reset();
+    intake.to_redo.clear();
+  }
 }
 
 void Attempt::abandon(Reason reason) {
@@ -215,7 +215,8 @@ void Attempt::advance_processing() {
   findings_.resize(trains());
   for (std::uint32_t offset = 0; offset < trains(); ++offset) {
     if ((whole_ & steps_.at(offset).modules).empty()) continue;
-    findings_[offset] = context_.analyst.conclude(assembly_->train(offset), whole_ & steps_[offset].good);
+    findings_[offset] =
+        context_.analyst.conclude(assembly_->train(offset), whole_ & steps_[offset].good);
   }
   if (!keeps_all_) keep_chosen_frames();
   delivery_->close(whole_);

@@ -44,7 +44,8 @@ struct PullKey {
 // first verdict.
 //
 // attempt.cpp has its phases, attempt_intake.cpp what it does with each module's fragment,
-// attempt_choice.cpp which frames it pulls, and attempt_claims.cpp its timeouts and what it promises.
+// attempt_choice.cpp which frames it pulls, and attempt_claims.cpp its timeouts and what it
+// promises.
 class Attempt {
  public:
   // What the builder's other attempts show.
@@ -281,7 +282,7 @@ class Attempt {
   ModuleSet asking_;
   ModuleSet pulling_;
   ModuleSet undecided_;  // Its summary has come, and no frame has been chosen yet.
-  ModuleSet redoing_;  // It has arrived, and the builder is at work on it (Assembly::must_redo).
+  ModuleSet redoing_;    // It has arrived, and the builder is at work on it (Assembly::must_redo).
   ModuleSet whole_;
   ModuleSet lacking_;
 

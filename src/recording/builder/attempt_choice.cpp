@@ -56,8 +56,8 @@ Instant Attempt::choice_due() const {
 
 void Attempt::choose() {
   const ModuleSet awaited = ModuleSet::first(shape_.modules) - judged_ - lacking_;
-  const bool has_grounds = awaited.empty() || (!undecided_.empty() &&
-                                               (awaited - context_.frontends.gone()).empty());
+  const bool has_grounds =
+      awaited.empty() || (!undecided_.empty() && (awaited - context_.frontends.gone()).empty());
   if (judged_.empty() || (!grounds_ && !has_grounds && now() < choice_due())) return;
 
   const Run* run = context_.catalog.find(train_.run);

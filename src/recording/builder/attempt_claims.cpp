@@ -86,8 +86,8 @@ Instant Attempt::next_timeout() const {
     at(started_ + context_.times.lease + lag());
     for (const Limit& limit : limits()) at(started_ + limit.age);
     for (const unsigned module : silent_for(context_.times.lease).members()) {
-      at(std::max(context_.meter.heard(module), intakes_[module].awaited_since) + longest_silence() +
-         context_.delivery.host.lag_of(frontend_node(module)));
+      at(std::max(context_.meter.heard(module), intakes_[module].awaited_since) +
+         longest_silence() + context_.delivery.host.lag_of(frontend_node(module)));
     }
   } else {
     at(awaits_stages() ? time : pulled_at_ + storing_time_);
@@ -145,17 +145,17 @@ std::vector<Claim> Attempt::renew_claims(Duration finish, bool is_queued) {
 
   const ModuleSet unheard = silent_for(times.takeover);
   std::vector<Claim> all(
-      shape_.modules,
-      {.train = train_,
-       .stage = *claimed_stage_,
-       .need = Claim::Need::pulling,
-       .copy = is_copy_,
-       .overloaded = most_are_pressed() && stragglers_.empty(),
-       .whole = static_cast<std::uint8_t>(((whole_ | redoing_) - thinned_).size()),
-       .coming = static_cast<std::uint8_t>(((unsettled() | undecided_) - unheard - thinned_).size()),
-       .finish = finish,
-       .lease = times.lease + rest + lag(),
-       .awaits_disks = awaits_disks()});
+      shape_.modules, {.train = train_,
+                       .stage = *claimed_stage_,
+                       .need = Claim::Need::pulling,
+                       .copy = is_copy_,
+                       .overloaded = most_are_pressed() && stragglers_.empty(),
+                       .whole = static_cast<std::uint8_t>(((whole_ | redoing_) - thinned_).size()),
+                       .coming = static_cast<std::uint8_t>(
+                           ((unsettled() | undecided_) - unheard - thinned_).size()),
+                       .finish = finish,
+                       .lease = times.lease + rest + lag(),
+                       .awaits_disks = awaits_disks()});
   // A front-end that waits for its turn has nothing to send, so it is asked for a sign of life.
   // The head of the line does that for all, since the front-end may only be busy.
   const ModuleSet asking = is_queued ? asking_ : asking_ | silent_for(times.renewal);
@@ -176,8 +176,9 @@ double Attempt::backlog() const {
   if (phase_ > Phase::pulling) return 0;
   const Duration takeover = context_.times.takeover;
   const double usual = shortlist_ ? context_.meter.usual_share() : 1;
-  double fragments =
-      now() - started_ < takeover + lag() ? usual * (asking_ - context_.frontends.gone()).size() : 0;
+  double fragments = now() - started_ < takeover + lag()
+                         ? usual * (asking_ - context_.frontends.gone()).size()
+                         : 0;
   const ModuleSet coming = (pulling_ | undecided_) - silent_for(takeover);
   for (unsigned module = 0; module < shape_.modules; ++module) {
     if (!coming.contains(module)) continue;
@@ -191,7 +192,9 @@ double Attempt::backlog() const {
 double Attempt::unstored() const {
   if (phase_ >= Phase::stored || is_standby()) return backlog();
   const double absent =
-      phase_ > Phase::pulling ? 0 : static_cast<double>((unsettled() | undecided_).size()) / shape_.modules;
+      phase_ > Phase::pulling
+          ? 0
+          : static_cast<double>((unsettled() | undecided_).size()) / shape_.modules;
   return backlog() + std::max(0.0, delivery_->unstored() - absent) * wanted_share(0);
 }
 
@@ -212,8 +215,8 @@ ModuleSet Attempt::silent_for(Duration span) const {
   if (now() - started_ <= span) return silent;
   for (const unsigned module : unsettled().members()) {
     if (context_.meter.is_unheard(module, span, intakes_[module].awaited_since)) {
- silent.insert(module);
-}
+      silent.insert(module);
+    }
   }
   return silent;
 }

@@ -43,9 +43,10 @@ void Attempt::on_offer(unsigned module, const Offer& offer) {
       intake.summary != offer.summary || intake.offsets != *offsets) {
     const bool has_changed = !intake.offsets.empty() && intake.offsets != *offsets;
     if (intake.is_handed_on || (has_changed && !steps_.empty())) return abandon(Reason::none);
-    intake.fragment.emplace(IncomingFragment::Label{train_.train, module, shape_,
-                                                    assembly_->train(0).frames(), *offsets, step_, shortlist_.has_value()},
-                            offer.summary.size, offer.summary.crc, offer.size);
+    intake.fragment.emplace(
+        IncomingFragment::Label{train_.train, module, shape_, assembly_->train(0).frames(),
+                                *offsets, step_, shortlist_.has_value()},
+        offer.summary.size, offer.summary.crc, offer.size);
     intake.summary = offer.summary;
     intake.offsets = *offsets;
     intake.size = offer.size;
@@ -78,7 +79,8 @@ Pull Attempt::pull_for(unsigned module, const Grant<PullKey>& grant) const {
 }
 
 void Attempt::on_data(unsigned module, const FragmentData& data, const Bytes& payload) {
-  const Bytes fresh = context_.grants.accept(frontend_node(module), key(module), data.offset, payload);
+  const Bytes fresh =
+      context_.grants.accept(frontend_node(module), key(module), data.offset, payload);
   if (fresh.empty()) return;
   check(phase_ == Phase::pulling && pulling_.contains(module), "granted bytes are being pulled");
   if (data.pressed) pressed_.insert(module);

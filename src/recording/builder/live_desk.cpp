@@ -80,8 +80,7 @@ Bytes render(const BuiltTrain& train, std::span<const std::uint32_t> positions) 
 bool can_answer(const BuiltTrain& train, const FramesRequest& request) {
   const Shape& shape = train.recipe->settings.shape;
   return request.positions.size() <= most_live_frames(shape) &&
-         live_frame_bytes(shape) <= kMostReplyBytes &&
-         are_at_hand(train.live, request.positions);
+         live_frame_bytes(shape) <= kMostReplyBytes && are_at_hand(train.live, request.positions);
 }
 
 }  // namespace

@@ -23,7 +23,9 @@ Listing listing_of(const OpenAttempts::Open& open) {
   return {.line = attempt.phase() <= Attempt::Phase::pulling ? Line::assembling : later_line,
           .backlog = static_cast<std::int64_t>(std::ceil(attempt.backlog() * kTrain)),
           .unstored = static_cast<std::int64_t>(std::ceil(attempt.unstored() * kTrain)),
-          .reserved = is_stored ? 0 : static_cast<std::uint64_t>(static_cast<double>(open.memory) * attempt.memory_share()),
+          .reserved = is_stored ? 0
+                                : static_cast<std::uint64_t>(static_cast<double>(open.memory) *
+                                                             attempt.memory_share()),
           .is_spare = !is_stored && attempt.is_spare(),
           .blocks = is_overdue && !attempt.is_standby(),
           .awaited = attempt.unsettled(),

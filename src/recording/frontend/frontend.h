@@ -51,7 +51,8 @@ class Frontend : public Node {
   BlockCutter cutter_;
   Digitizer digitizer_;
   Dispatcher dispatcher_;
-  Recounter recounter_{host_, recipes_, buffer_, std::bind_front(&Dispatcher::on_change, &dispatcher_)};
+  Recounter recounter_{host_, recipes_, buffer_,
+                       std::bind_front(&Dispatcher::on_change, &dispatcher_)};
   VerdictQueue verdicts_{host_, mirror_, 0};  // That builders have passed on.
   Instant tended_{};
   bool owes_report_ = false;

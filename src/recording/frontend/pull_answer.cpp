@@ -37,7 +37,8 @@ std::size_t answer_pull(const Pull& pull, const EncodedFragment& fragment,
         std::min(source.offset + std::min<std::size_t>(source.size, left), fragment.size());
     for (std::size_t next = source.offset; next < end;) {
       Bytes part = fragment.slice(next, std::min(kMostDataBytes, end - next));
-      const bool goes_alone = pull.sources.empty() || part.size() >= EncodedFragment::kWorthAMessage;
+      const bool goes_alone =
+          pull.sources.empty() || part.size() >= EncodedFragment::kWorthAMessage;
       if (goes_alone || gathered_bytes + part.size() > kMostDataBytes) flush();
       next += part.size();
       gathered_bytes += part.size();

@@ -7,7 +7,7 @@
 namespace trainline {
 
 std::vector<std::uint32_t> chosen_frames(const FrameChoice& choice, const LiveTrain& train,
-                                  const Shape& shape) {
+                                         const Shape& shape) {
   std::vector<std::uint32_t> positions(train.frames);
   std::iota(positions.begin(), positions.end(), 0);
   if (choice.kind == FrameChoice::Kind::hits) positions = train.hits;

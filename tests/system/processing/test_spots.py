@@ -264,7 +264,9 @@ def test_spots_are_counted_between_runs_and_bad_settings_are_refused(rig):
 def test_links_that_cannot_carry_the_blanks_lose_no_train(
     rig, tmp_path, record_property, processing, shrinks
 ):
-    spec = rig.spec(synthetic=True, rows=32, cols=32, detector_keys=crystals(35), fixed_buffer=False)
+    spec = rig.spec(
+        synthetic=True, rows=32, cols=32, detector_keys=crystals(35), fixed_buffer=False
+    )
     nodes = spec.nodes("frontend", "builder", "storage")
     hall = rig.start(spec, dark=False, apart=nodes)
     constants = calibrated(hall, 32)

@@ -131,7 +131,7 @@ class FragmentBuffer {
   IndexedMap<TrainKey, Fragment*> present_;
   std::set<TrainKey> blocks_;
   std::deque<std::weak_ptr<std::vector<ReadFrame>>> read_;  // Of those, the oldest first.
-  std::uint32_t longest_block_ = 0;  // Of all that there have been.
+  std::uint32_t longest_block_ = 0;                         // Of all that there have been.
   FragmentIndex index_;
   Anteroom anteroom_;
   std::uint64_t overflows_ = 0;

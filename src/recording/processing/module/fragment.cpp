@@ -283,7 +283,10 @@ std::vector<ModulePiece> IncomingFragment::take() {
   auto next = index_.chunks.begin();
   for (TrainSummary& summary : summary_.trains) {
     const auto first = std::exchange(next, next + label_.frames);
-    trains.push_back({label_.is_sparse ? Bytes{} : piece_, crc_, {summary.constants_crc, {first, next}}, std::move(summary)});
+    trains.push_back({label_.is_sparse ? Bytes{} : piece_,
+                      crc_,
+                      {summary.constants_crc, {first, next}},
+                      std::move(summary)});
   }
   return trains;
 }
