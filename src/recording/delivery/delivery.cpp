@@ -96,7 +96,7 @@ void Delivery::on_ended(unsigned node, Part part, bool accepted) {
   } else {
     const Instant now = context_.host.now();
     auto& [first, last] = refusals_[node];
-    if (now - std::exchange(last, now) > context_.config.recovery.takeover) first = now;
+    if (now - std::exchange(last, now) > time_to_answer(node)) first = now;
   }
   if (!accepted || !found->second.whole) return;
   found->second.acknowledged.insert(node);
@@ -244,12 +244,16 @@ Layout Delivery::wanted_layout(StorageSet nodes) const {
   return fit_to(settings_, std::move(layout), nodes, sound, turn_);
 }
 
+Duration Delivery::time_to_answer(unsigned node) const {
+  return context_.config.recovery.takeover + context_.host.lag_of(storage_node(node));
+}
+
 // A node may refuse for a moment because it has not yet heard of the run, or once because
 // a transfer has stood still.
 StorageSet Delivery::refusing() const {
   StorageSet nodes;
   for (const auto& [node, refusals] : refusals_) {
-    if (refusals.last - refusals.first > context_.config.recovery.takeover) nodes.insert(node);
+    if (refusals.last - refusals.first > time_to_answer(node)) nodes.insert(node);
   }
   return nodes;
 }
@@ -293,7 +297,7 @@ bool Delivery::have_fallen_behind(StorageSet nodes) const {
   const Duration cost =
       behind_.empty() ? std::min(std::max(kLagFactor * longest_wait_, usual), longest) : longest;
   return context_.host.now() - std::max(acknowledged_at_, sending_since_) >
-         std::max(cost, ScheduleTimes::kMargin * recovery.takeover);
+         std::max(cost, ScheduleTimes::kMargin * (recovery.takeover + context_.host.usual_lag()));
 }
 
 // The modules take turns, so that the spare pieces come as real ones would.
@@ -341,7 +345,8 @@ void Delivery::offer(unsigned node, Part part, Outgoing& piece) {
       .modules = part.kind == Part::Kind::parity && piece.whole ? present_.value() : ModuleSet{},
       .triggered_at = triggered_at_,
       .out_of_step = out_of_step_,
-      .block = block_};
+      .block = block_,
+      .parity_is_copy = makes_copies(settings_.shape)};
   context_.sender.offer(node, {info, max_piece_, piece.whole}, piece.bytes);
 }
 
@@ -353,9 +358,25 @@ std::vector<Bytes> Delivery::module_bytes() const {
   return modules;
 }
 
+// A row is whole only once it is known which modules it covers.
+void Delivery::extend_copies() {
+  const auto found = pieces_.find(module_part(0));
+  if (found == pieces_.end()) return;
+  const Outgoing& original = found->second;
+  for (unsigned row = 0; row < layouts_.back().parity.size(); ++row) {
+    Outgoing& copy = pieces_[parity_part(row)];
+    if (copy.whole || (!present_ && copy.bytes.size() == original.bytes.size())) continue;
+    copy.bytes = original.bytes;
+    copy.crc = original.crc;
+    copy.whole = present_.has_value();
+    pass_on(parity_part(row), copy);
+  }
+}
+
 // Parity goes as far as the shortest piece that is still growing.
 void Delivery::extend_parity() {
   if (making_parity_ || layouts_.empty() || (held_back_ && !present_)) return;
+  if (makes_copies(settings_.shape)) return extend_copies();
   std::size_t end = SIZE_MAX;
   const ModuleSet expected = ModuleSet::first(settings_.shape.modules) - withdrawn_;
   for (const unsigned module : present_.value_or(expected).members()) {

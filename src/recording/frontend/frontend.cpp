@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/overloaded.h"
+#include "frontend/pull_answer.h"
 #include "protocol/train_spans.h"
 
 namespace trainline {
@@ -60,6 +61,7 @@ void Frontend::on_message(NodeId from, const Message& message, const Bytes& payl
                         },
                         [&](const Propose& propose) { relay(builder, propose); },
                         [&](const Closed& closed) { receive(builder, closed); },
+                        [&](const Recount& recount) { recounter_.begin(recount.train); },
                         [&](const Peek& peek) { digitizer_.on_peek(from, peek); },
                         [&](const StepFinding& finding) { digitizer_.on_finding(finding); },
                         [](const auto& /*other*/) {}},
@@ -115,6 +117,8 @@ void Frontend::describe(nlohmann::json& status) {
                  {"second_copies", dispatcher_.copies()},
                  {"sent_bytes", sent_bytes_},
                  {"source_cpu_s", digitizer_.source_cpu_seconds()}});
+  status["source_keeps"] = config_.detector.keeps_trains_in_restart();
+  if (!mirror_.catalog().open_runs().empty()) status["unsaved_s"] = to_seconds(unsaved_for());
   for (const auto& [name, number] : digitizer_.source_figures().numbers) status[name] = number;
   if (const SeriesIntake* series = digitizer_.series()) {
     status["images_kept_out"] = series->images_kept_out();
@@ -124,6 +128,18 @@ void Frontend::describe(nlohmann::json& status) {
     status["high_gain"] = sending->mode.high_gain;
     status["exposure_us"] = sending->mode.exposure / kExposureStepsPerUs;
   }
+}
+
+// About how long ago its source got the oldest train that is not on storage.
+Duration Frontend::unsaved_for() {
+  Instant oldest = host_.now();
+  for (const auto& [block, fragment] : buffer_.present()) {
+    oldest = std::min(oldest, fragment->since);
+  }
+  const auto unbuffered = static_cast<Duration::rep>(digitizer_.on_their_way().size());
+  return host_.now() - oldest + buffer_.period() * unbuffered +
+         (cutter_.uncut() != 0 ? BlockCutter::kLongestWait : 0ns) +
+         (digitizer_.has_backlog() ? config_.detector.buffer : 0ns);
 }
 
 // While the verdict of a stored train waits for the control nodes, a late front-end may begin
@@ -186,11 +202,9 @@ void Frontend::receive(unsigned builder, const Pull& pull) {
     return;
   }
   const EncodedFragment& stream = fragment->contents.stream();
-  const std::size_t sent = pull.answer(stream.size(), [&](std::uint32_t offset, std::size_t most) {
-    const Bytes bytes = stream.slice(offset, most);
+  const std::size_t sent = answer_pull(pull, stream, [&](std::uint32_t offset, const Bytes& bytes) {
     host_.send(builder_node(builder),
                FragmentData{pull.key, offset, dispatcher_.pressed(), dispatcher_.crowded()}, bytes);
-    return bytes.size();
   });
   sent_bytes_ += sent;
   dispatcher_.on_pull(builder, *fragment, pull.key, sent);

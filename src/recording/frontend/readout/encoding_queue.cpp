@@ -111,11 +111,12 @@ void EncodingQueue::finish(Job& job) {
       hooks_.spoiled(train->key);
       continue;
     }
-    hooks_.encoded(
-        train->key,
-        {train->encoder->gather(train->key.train, {train->parts.data(), train->parts.size()}),
-         train->encoder},
-        train->evidence);
+    EncodedTrain encoded =
+        train->encoder->gather(train->key.train, {train->parts.data(), train->parts.size()});
+    if (encoded.summary.form == Processing::photons) {
+      encoded.read = std::make_shared<std::vector<ReadFrame>>(std::move(train->frames));
+    }
+    hooks_.encoded(train->key, {std::move(encoded), train->encoder}, train->evidence);
   }
 }
 

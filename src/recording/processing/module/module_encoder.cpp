@@ -375,6 +375,7 @@ std::vector<EncodedFrames> ModuleEncoder::encode(std::span<const ReadFrames> str
 }
 
 EncodedTrain ModuleEncoder::gather(TrainId train, std::span<EncodedFrames> parts) const {
+  check(std::ranges::none_of(parts, &EncodedFrames::is_spoiled), "a train is of its own frames");
   EncodedTrain all{std::move(parts.front().segments), std::move(parts.front().chunks),
                    blank_summary(train)};
   all.summary.frames = std::move(parts.front().summaries);
