@@ -58,7 +58,7 @@ std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
                                  : std::min(slots + 1, 2 * ReadoutGroup(config.detector).trains());
     const std::size_t slot = FrameIntake::slot_bytes(shape);
     if (config.detector.source != DetectorConfig::Source::udp) {
-    all.push_back({read * shape.fragment_bytes() / slot, slot, slot});
+      all.push_back({read * shape.fragment_bytes() / slot, slot, slot});
     }
     // Encoded frames get the rest of the buffer's size, or at least what a flowing hall needs.
     const std::size_t encoded = std::max(slots + 1 - read, slots / 4);

@@ -21,7 +21,8 @@ struct Recounter::Job {
     for (const Train& train : trains) stretches.push_back({train.id, 0, train.frames});
     std::vector<EncodedFrames> parts = encoder.encode(stretches);
     for (std::size_t at = 0; at < trains.size(); ++at) {
-      if (!parts[at].is_spoiled) trains[at].lossless = encoder.gather(trains[at].id, {&parts[at], 1});
+      if (!parts[at].is_spoiled)
+        trains[at].lossless = encoder.gather(trains[at].id, {&parts[at], 1});
     }
   }
 
@@ -55,7 +56,8 @@ void Recounter::finish(TrainKey block, Job& job) {
   if (fragment == nullptr || fragment->state != Fragment::State::present) return;
   for (Job::Train& train : job.trains) {
     const SharedTrain counted = train.counted.lock();
-    if (!train.lossless || !counted || counted != fragment->contents.train_at(train.offset)) continue;
+    if (!train.lossless || !counted || counted != fragment->contents.train_at(train.offset))
+      continue;
     fragment->contents.replace(train.offset,
                                buffer_.keep(std::move(*train.lossless), counted->evidence));
   }

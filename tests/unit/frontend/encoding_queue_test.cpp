@@ -54,7 +54,7 @@ class EncodingCores : public testing::Test {
   EncodingQueue queue{host,
                       {[this](auto...) { return encoder; },
                        [this](TrainKey key, const auto&...) { encoded.push_back(key.train); },
-[this](TrainKey key) { spoiled.push_back(key.train); }}};
+                       [this](TrainKey key) { spoiled.push_back(key.train); }}};
 };
 
 TEST_F(EncodingCores, OneCoreDoesALargeTrainWhileItKeepsUp) {
@@ -80,7 +80,8 @@ TEST_F(EncodingCores, AnOverwrittenFrameCostsOnlyItsOwnTrain) {
   const std::vector<std::byte> packet(FrameWords::kPartBytes);
   const std::vector parts(kLarge.frame_bytes() / packet.size(), packet.data());
   for (const unsigned train : {1, 2, 3}) {
-    const auto frame = std::make_shared<LentFrame>(parts, kLarge.frame_bytes(), [train] { return train != 2; });
+    const auto frame =
+        std::make_shared<LentFrame>(parts, kLarge.frame_bytes(), [train] { return train != 2; });
     queue.add({RunId{1}, TrainId{train}}, {ReadFrame{.loan = frame}}, {});
   }
   queue.run();

@@ -104,7 +104,10 @@ Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Duration patien
                  std::bind_front(&Digitizer::on_encoded, this)),
       encoding_(host, {.encoder_for = std::bind_front(&Digitizer::encoder_for, this),
                        .encoded = std::bind_front(&Probation::add, &probation_),
-.spoiled = [this](TrainKey train) { if (lacks(train)) cutter_.add_gap(train, {Reason::overload}); }}),
+                       .spoiled =
+                           [this](TrainKey train) {
+                             if (lacks(train)) cutter_.add_gap(train, {Reason::overload});
+                           }}),
       intake_(detector, [this, post = std::move(feed.post)] { post([this] { collect(); }); }),
       source_(std::move(feed.source)) {
   if (detector.sends_series()) series_.emplace(detector, catalog, born_);

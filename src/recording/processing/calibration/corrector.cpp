@@ -353,9 +353,9 @@ FrameSums Corrector::unmeasured() const {
   return {.clipped = pixels, .uncalibrated = pixels};
 }
 
-FrameSums Corrector::correct(FrameWords frame, unsigned position,
-                             std::span<std::int16_t> corrected, std::span<std::uint16_t> photons,
-                             std::optional<unsigned> cell, GainMode mode) const {
+FrameSums Corrector::correct(FrameWords frame, unsigned position, std::span<std::int16_t> corrected,
+                             std::span<std::uint16_t> photons, std::optional<unsigned> cell,
+                             GainMode mode) const {
   const RawFrame one{frame, position, cell, mode, corrected, photons};
   return correct_together({&one, 1}).front();
 }
@@ -433,9 +433,8 @@ FrameSums Corrector::correct_with_bad_cells(const RawFrame& given) const {
   return sums;
 }
 
-void Corrector::remove_masked(std::vector<std::size_t>& pixels, FrameWords frame,
-                              unsigned position, std::optional<unsigned> cell,
-                              GainMode mode) const {
+void Corrector::remove_masked(std::vector<std::size_t>& pixels, FrameWords frame, unsigned position,
+                              std::optional<unsigned> cell, GainMode mode) const {
   if (!fits(cell.value_or(position), mode)) return pixels.clear();
   if (plan_.stage_maps)
     return remove_masked_by_stage(plan_, {frame, cell.value_or(position), mode}, pixels);

@@ -79,9 +79,8 @@ class Corrector {
               std::optional<unsigned> cell = {}, GainMode mode = {}) const;
 
   // Leaves of the pixels those to which `correct` would not give kMaskedPixel.
-  void remove_masked(std::vector<std::size_t>& pixels, FrameWords frame,
-                     unsigned position, std::optional<unsigned> cell = {},
-                     GainMode mode = {}) const;
+  void remove_masked(std::vector<std::size_t>& pixels, FrameWords frame, unsigned position,
+                     std::optional<unsigned> cell = {}, GainMode mode = {}) const;
 
   // What a frame gives that the constants do not fit.
   [[nodiscard]] FrameSums unmeasured() const;

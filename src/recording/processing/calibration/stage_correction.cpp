@@ -187,8 +187,8 @@ class StageCorrection {
       in_.threshold = {maps.threshold.at(cell, 0).data(), maps.threshold.at(cell, 1).data()};
     }
     const bool goes_by_frame = shape_.stages() == 1 && plan.conversion.ceiling_adu == 0;
-    in_.ceiling =
-        ceiling_for(plan.conversion.ceiling_adu, goes_by_frame ? highest_in(path, frame.whole()) : 0);
+    in_.ceiling = ceiling_for(plan.conversion.ceiling_adu,
+                              goes_by_frame ? highest_in(path, frame.whole()) : 0);
     if (shape_.gain_stages == GainStages::jungfrau) in_.ceiling = jungfrau::ceiling_in(mode);
     pass_ = {in_,
              shape_.gain_stages,
@@ -210,8 +210,8 @@ class StageCorrection {
   }
 
   [[nodiscard]] bool is_masked(std::size_t pixel) const {
-    return in_.is_bad(pixel) || (shape_.gain_stages == GainStages::jungfrau &&
-                                 jungfrau::is_invalid(words_.word(pixel)));
+    return in_.is_bad(pixel) ||
+           (shape_.gain_stages == GainStages::jungfrau && jungfrau::is_invalid(words_.word(pixel)));
   }
 
   [[nodiscard]] bool is_finished() const { return top_ >= shape_.rows; }
@@ -519,8 +519,8 @@ void find_stages(const Shape& shape, const std::optional<StageMaps>& maps,
   }
 }
 
-bool is_saturated(const Shape& shape, const Conversion& conversion,
-                  FrameWords frame, std::size_t pixel, GainMode mode) {
+bool is_saturated(const Shape& shape, const Conversion& conversion, FrameWords frame,
+                  std::size_t pixel, GainMode mode) {
   const std::int32_t word = frame.word(pixel);
   return shape.gain_stages == GainStages::jungfrau
              ? jungfrau::is_saturated(word, jungfrau::ceiling_in(mode))

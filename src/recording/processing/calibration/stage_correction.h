@@ -40,8 +40,8 @@ void find_stages(const Shape& shape, const std::optional<StageMaps>& maps,
                  std::span<std::uint8_t> stages);
 
 // Of a detector with gain stages.
-bool is_saturated(const Shape& shape, const Conversion& conversion,
-                  FrameWords frame, std::size_t pixel, GainMode mode);
+bool is_saturated(const Shape& shape, const Conversion& conversion, FrameWords frame,
+                  std::size_t pixel, GainMode mode);
 
 // The saturated and invalid pixels of a frame for which there are no constants.
 FrameSums count_clipped(const Shape& shape, const Conversion& conversion,

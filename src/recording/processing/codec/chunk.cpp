@@ -55,9 +55,9 @@ Plan plan_segment(Planner& planner, std::size_t bytes, unsigned most_millibits, 
 // One frame on its way into a chunk.
 class FrameEncoding {
  public:
-  FrameEncoding(const Kernels& kernels, FrameWords frame,
-                std::span<const std::uint16_t> offsets, std::size_t turn, Planner& low_planner,
-                Planner& high_planner, const ChunkEncoder::OnTile& on_tile)
+  FrameEncoding(const Kernels& kernels, FrameWords frame, std::span<const std::uint16_t> offsets,
+                std::size_t turn, Planner& low_planner, Planner& high_planner,
+                const ChunkEncoder::OnTile& on_tile)
       : kernels_(kernels),
         frame_(frame),
         offsets_(offsets),
@@ -167,9 +167,8 @@ std::size_t ChunkEncoder::slack_bytes(std::size_t pixels) {
   return pixels + BlockHeader::kMostBytes + BitWriter::kOverrunBytes;
 }
 
-std::size_t ChunkEncoder::encode(FrameWords frame,
-                                 std::span<const std::uint16_t> offsets, std::span<std::byte> out,
-                                 const OnTile& on_tile) {
+std::size_t ChunkEncoder::encode(FrameWords frame, std::span<const std::uint16_t> offsets,
+                                 std::span<std::byte> out, const OnTile& on_tile) {
   const std::size_t pixels = frame.size() / 2;
   check(pixels > 0 && (offsets.empty() || offsets.size() == pixels), "each pixel has an offset");
   check(out.size() >= max_chunk_bytes(pixels) + slack_bytes(pixels), "a chunk has room");

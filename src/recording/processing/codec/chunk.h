@@ -31,7 +31,8 @@ class ChunkEncoder {
   // Is called for each tile in turn, while its pixels and offsets are in L1 cache.
   using OnTile = std::function<void(std::size_t first, std::size_t count)>;
 
-  // Stores (frame - offsets) mod 65536, or the frame itself if `offsets` is empty. Returns the chunk's size.
+  // Stores (frame - offsets) mod 65536, or the frame itself if `offsets` is empty. Returns the
+  // chunk's size.
   std::size_t encode(FrameWords frame, std::span<const std::uint16_t> offsets,
                      std::span<std::byte> out, const OnTile& on_tile = {});
 

@@ -15,8 +15,8 @@ namespace trainline {
 class FrameSplitter {
  public:
   // `offsets` may be empty. `planes` has room for the frame.
-  FrameSplitter(const Kernels& kernels, FrameWords frame,
-                std::span<const std::uint16_t> offsets, std::uint8_t* planes);
+  FrameSplitter(const Kernels& kernels, FrameWords frame, std::span<const std::uint16_t> offsets,
+                std::uint8_t* planes);
 
   // The low bytes of Sample::kStretch pixels, which need not have been split.
   void peek_low(std::size_t first, std::uint8_t* to) const;

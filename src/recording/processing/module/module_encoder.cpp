@@ -121,7 +121,8 @@ class ModuleEncoder::Job {
     const bool share_constants = tools_.corrector && tools_.corrector->plan().stage_maps;
     const std::size_t most = share_constants ? kFramesTogether : 1;
     for (std::size_t done = 0; done < frames_.size(); done += most) {
-      const std::span some = std::span(frames_).subspan(done, std::min(most, frames_.size() - done));
+      const std::span some =
+          std::span(frames_).subspan(done, std::min(most, frames_.size() - done));
       if (!takes_parts()) gather_parts(some);
       run_together(some);
       for (const Frame& frame : some) check_loan(frame);
@@ -147,7 +148,8 @@ class ModuleEncoder::Job {
   };
 
   [[nodiscard]] bool takes_parts() const {
-    return !recipe_.judges || (owner_.is_calibrated_ && tools_.corrector && tools_.corrector->takes_parts());
+    return !recipe_.judges ||
+           (owner_.is_calibrated_ && tools_.corrector && tools_.corrector->takes_parts());
   }
 
   void gather_parts(std::span<Frame> frames) const {
@@ -156,7 +158,8 @@ class ModuleEncoder::Job {
     for (std::size_t i = 0; i < frames.size(); ++i) {
       Frame& frame = frames[i];
       if (frame.words.is_whole()) continue;
-      const std::span whole = room_in<std::byte>(scratch, frames.size() * size).subspan(i * size, size);
+      const std::span whole =
+          room_in<std::byte>(scratch, frames.size() * size).subspan(i * size, size);
       for (std::size_t at = 0; at < size; at += FrameWords::kPartBytes) {
         std::copy_n(frame.words.at(at), std::min(FrameWords::kPartBytes, size - at), &whole[at]);
       }
@@ -199,8 +202,9 @@ class ModuleEncoder::Job {
       }
       if (tools_.corrector) judge(frame, sums[i], raw_[i].photons, summary);
       if (recipe_.judges && !owner_.is_calibrated_) {
-        add_clipped(count_clipped(recipe_.shape, recipe_.conversion, frame.words.whole(), frame.mode),
-                    summary);
+        add_clipped(
+            count_clipped(recipe_.shape, recipe_.conversion, frame.words.whole(), frame.mode),
+            summary);
       }
       frame.out->summaries.push_back(std::move(summary));
     }

@@ -49,8 +49,8 @@ std::vector<std::size_t> unknown_among(std::span<const std::uint16_t> counts) {
 }
 
 // Of zeros, those that lie over a photon below their pedestals. Few frames need this.
-std::size_t count_low_zeros(const Corrector& corrector, FrameWords frame,
-                            Pulse pulse, GainMode mode) {
+std::size_t count_low_zeros(const Corrector& corrector, FrameWords frame, Pulse pulse,
+                            GainMode mode) {
   thread_local std::vector<std::int16_t> adu;
   adu.resize(corrector.plan().shape.frame_pixels());
   std::ignore = corrector.correct(frame, pulse.row, adu, {}, pulse.cell, mode);
@@ -76,8 +76,8 @@ SpotSearch::SpotSearch(Corrector corrector, Sensor sensor, const SpotTuning& tun
   }
 }
 
-FoundSpots SpotSearch::find(FrameWords frame, Pulse pulse, GainMode mode,
-                            const FrameSums& sums, std::span<std::uint16_t> counts) const {
+FoundSpots SpotSearch::find(FrameWords frame, Pulse pulse, GainMode mode, const FrameSums& sums,
+                            std::span<std::uint16_t> counts) const {
   const std::size_t most_unread = counts.size() / kPixelsPerUnread;
   std::size_t unread = sums.invalid;
   if (count_zeros(frame, counts.size_bytes()) > most_unread) {

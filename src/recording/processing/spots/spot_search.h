@@ -19,8 +19,8 @@ class SpotSearch {
              SearchMask left_out = {});
 
   // `counts` and `sums` are what the corrector made of the raw `frame`. It spoils the counts.
-  [[nodiscard]] FoundSpots find(FrameWords frame, Pulse pulse, GainMode mode,
-                                const FrameSums& sums, std::span<std::uint16_t> counts) const;
+  [[nodiscard]] FoundSpots find(FrameWords frame, Pulse pulse, GainMode mode, const FrameSums& sums,
+                                std::span<std::uint16_t> counts) const;
 
  private:
   Corrector corrector_;
