@@ -176,7 +176,7 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
   section.read("frames_per_train", shape.frames, 1, 2700);
   section.read("rows", shape.rows, 1, 65535);
   section.read("cols", shape.cols, 1, 65535);
-  if (const auto rate = section.number("train_rate_hz", 0.01, 10'000)) {
+  if (const auto rate = section.number("train_rate_hz", 0.01, 40'000)) {
     detector.beat.period = from_seconds(1 / *rate);
   }
   read_seconds(section, "buffer_s", detector.buffer, 0.001, 3600);

@@ -104,10 +104,7 @@ Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Duration patien
                  std::bind_front(&Digitizer::on_encoded, this)),
       encoding_(host, {.encoder_for = std::bind_front(&Digitizer::encoder_for, this),
                        .encoded = std::bind_front(&Probation::add, &probation_),
-                       .spoiled =
-                           [this](TrainKey train) {
-                             if (lacks(train)) cutter_.add_gap(train, {Reason::overload});
-                           }}),
+                       .spoiled = std::bind_front(&Digitizer::on_spoiled, this)}),
       intake_(detector, [this, post = std::move(feed.post)] { post([this] { collect(); }); }),
       source_(std::move(feed.source)) {
   if (detector.sends_series()) series_.emplace(detector, catalog, born_);
@@ -655,6 +652,13 @@ void Digitizer::on_encoded(TrainKey train, EncodingQueue::Encoded encoded,
   const bool catching_up = host_.now() - behind_at_ < detector_.buffer / 2;
   cutter_.add(train, std::move(encoded.train), evidence, catching_up);
   if (catching_up && was_announced_too_late(train)) buffer_.note_late_run();
+}
+
+void Digitizer::on_spoiled(TrainKey train) {
+  if (!lacks(train)) return;
+  const ReadoutFault fault{Reason::overload, "sent packets that were overwritten before the front-end had time for them"};
+  warn(train.train, fault.cause);
+  cutter_.add_gap(train, account_of(fault));
 }
 
 // Trains are encoded in the order in which they were placed, so the search is short.

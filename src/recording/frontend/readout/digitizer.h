@@ -139,6 +139,7 @@ class Digitizer {
   void take_into_run(TrainKey train, ReadTrain delivery, const Evidence& evidence);
   std::shared_ptr<const ModuleEncoder> encoder_for(TrainKey train, Duration waited);
   void on_encoded(TrainKey train, EncodingQueue::Encoded encoded, const Evidence& evidence);
+  void on_spoiled(TrainKey train);
   void let_go_of_frames(TrainKey train, const EncodingQueue::Encoded& encoded);
   [[nodiscard]] bool was_announced_too_late(TrainKey train) const;
   void answer_peeks(const ReadTrain& delivery);
