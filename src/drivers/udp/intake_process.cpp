@@ -17,6 +17,7 @@
 #include "base/descriptor.h"
 #include "config/addresses.h"
 #include "sources/jungfrau_packet.h"
+#include "udp/packet_loans.h"
 #include "udp/priority.h"
 
 namespace trainline {
@@ -186,7 +187,7 @@ IntakeSettings IntakeSettings::of(const Config& config, unsigned module) {
       udp.host.empty() ? listen_host(config, node) : udp.host,
       {static_cast<std::uint16_t>(udp.port_of(module, 0))},
       std::clamp(bursts * burst / udp.ports(), kLeastSocketBytes, kMostSocketBytes),
-      PacketLog::size_for(logged),
+      PacketLog::size_for(logged + logged / PacketLoans::kLoansInBuffer),
       intakes};
   if (udp.second_port != 0) settings.ports.push_back(udp.port_of(module, 1));
   return settings;

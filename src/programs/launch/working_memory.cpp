@@ -50,14 +50,17 @@ std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
   // The images of a series stay in the memory that they came in.
   if (self.role == Role::frontend && !config.detector.sends_series()) {
     // The trains that are being read out and encoded. Those of a detector with its own IDs are also
-    // kept until their verdicts, or between runs for the buffer's time. UDP packets stay in
-    // the intake's memory.
+    // kept until their verdicts, or between runs for the buffer's time.
     const std::size_t slots = std::min(config.detector.slots(), config.detector.room());
     const std::size_t read = config.detector.gives_train_ids()
                                  ? slots + 1
                                  : std::min(slots + 1, 2 * ReadoutGroup(config.detector).trains());
     const std::size_t slot = FrameIntake::slot_bytes(shape);
-    if (config.detector.source != DetectorConfig::Source::udp) {
+    if (config.detector.source == DetectorConfig::Source::udp) {
+      // Packets stay in the intake's memory. But after a pause they must leave it faster than
+ // further ones come, which fresh pages do not allow.
+      all.push_back({read * shape.frames, shape.frame_bytes(), shape.frame_bytes()});
+    } else {
       all.push_back({read * shape.fragment_bytes() / slot, slot, slot});
     }
     // Encoded frames get the rest of the buffer's size, or at least what a flowing hall needs.

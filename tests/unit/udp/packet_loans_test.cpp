@@ -38,11 +38,13 @@ class Loans : public testing::Test {
   std::vector<PacketSorter::Run> runs;
 };
 
-TEST_F(Loans, ARunsFrameIsCopiedOnlyWhenTheLogIsAboutToOverwriteIt) {
+TEST_F(Loans, ARunsFrameIsCopiedOnlyWhenItsLoanIsDue) {
   runs = {{TrainId{10}, TrainId{20}}};
   const auto frame = lend(10);
-  flow_until(0.7);
+  flow_until(0.1);
   EXPECT_FALSE(frame->words().is_whole());
+  flow_until(0.12);
+  EXPECT_TRUE(frame->words().is_whole());
   flow_until(2);
   EXPECT_EQ(frame->gather().text(), "fff");
 }
@@ -58,15 +60,12 @@ TEST_F(Loans, AFrameOfNoRunLastsAsLongAsTheLogUnlessWordOfItsRunComes) {
 }
 
 // As after a restart, when the front-end has yet to hear of the runs.
-TEST_F(Loans, AFrameThatWasReadLateIsKeptWithoutARun) {
-  flow_until(0.5);
+TEST_F(Loans, AFrameThatWasReadLateIsCopiedAtOnce) {
+  flow_until(0.12);
   const auto late = lend(1);
-  flow_until(0.99);
-  const auto last = lend(2);
-  EXPECT_TRUE(last->words().is_whole());
+  EXPECT_TRUE(late->words().is_whole());
   flow_until(2);
   EXPECT_EQ(late->gather().text(), "fff");
-  EXPECT_EQ(last->gather().text(), "fff");
 }
 
 }  // namespace
