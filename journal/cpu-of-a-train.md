@@ -95,7 +95,7 @@ That misses the benchmark's 0.01%. A node has at least two senders, and a sender
 ## What stands in the way
 
 - **Copies between nodes**: about 400 of H's 1,300 with their CRCs. Only buffers that all nodes of a host map could spare them ([shared memory](shared-memory.md)).
-- **J's copy to a slot**, which an encoder that reads packets would spare. It would also halve the front-end's memory, which holds `buffer_s` of raw frames beside the intake's.
+- **J's copy to a slot**, which [an encoder that reads packets](frames-in-packets.md) now spares.
 - **One module's parity is a product, not a copy.** Its factor is not 1, and stored data depends on that. A plain copy would save 200, and needs a mark in the piece.
 - The messages and verdicts of single trains, which [blocks](blocks.md) are for.
 
@@ -114,3 +114,65 @@ Commit acdeb83a and release 0.6.0 ran three times in turn, at -O3, on a 32-core 
 
 So the whole hall is **not** level with 0.6.0, though four modules were on the crowded machine. Its front-ends still take 0.88, as before these changes.
 With blocks, 10 kHz takes 5.1 to 5.4 cores, where the aim is 4. Front-ends have three fifths of that.
+
+## With blocks and shared memory
+
+These figures are from the crowded Ice Lake again, with the front-end at -O3 and the other roles at -O1.
+**T** is `bench/record --modules 6 --frames 1 --rows 32 --cols 64 --rate 10000 --builders 2 --storage 3`, in blocks of 256. Its figures are µs for each module's train.
+
+### Tiny trains
+
+| Thread | T before, two runs | T after, two runs | After, with 4 modules at 40 kHz in blocks of 1,024 |
+|---|---|---|---|
+| Front-end, loop | 11.6, 11.3 | 9.9, 8.6 | 6.8 |
+| Front-end, encoding | 5.3, 5.2 | 4.0, 3.7 | 3.4 |
+| Front-end, source, with the making of frames | 2.7, 2.8 | 2.6, 2.5 | 2.1 |
+| Builders | 5.3, 5.3 | 5.0, 4.6 | 4.1 |
+| Storage, which did not change | 7.2, 7.3 | 7.2, 6.5 | 5.4 |
+
+The first three runs took turns. The last of T ran later, on cores that were a tenth faster. The changes were timed together, so each one's part is from the profiles before and after:
+
+| Change | Its symbols before | After |
+|---|---|---|
+| Trains that are encoded together share one buffer, and are sent as they lie. A train's one segment and one chunk need no allocation | The loop's `memmove` 0.6; the encoder's allocator 1.2 | 0.1; under 0.3 |
+| A fragment's summary is written without a copy of each train's | `EncodedFragment` 0.39 | 0.15 |
+| A job takes 512 frames, not 128, so a readout group needs one wake-up and one set of Huffman codes | Not apart | |
+| The recipe is made once for a tick's trains. A search by resolution had placed its module anew for each train | 0.14 | Not seen |
+| Checksums are joined with a carry-less multiplication | The builder's 0.38 | Not seen |
+
+I took the allocator for the root, since it had a fifth of the loop. It is not. With mimalloc the loop took 7.9, and with a thread cache of 2,048 chunks 8.0, against 8.6 in the run before them. The whole hall gained nothing.
+The time is in cache misses on each train's state, and in wake-ups, of which a second has about as many at 10 kHz as at 40. No function of the loop but the allocator and the scheduler has over 3% of it.
+Every node also decodes each train's result from the log, adds it up and encodes it into its range's ledger, which took about 1.5 of a front-end's 14 with three modules.
+
+### The floor of J
+
+In ms for each GB, at 1 kHz in blocks of 32, in a run whose pixels were checked. It was made before one module's parity became a copy.
+
+| Pass | Floor | Measured, with its checksums and the thread's other work |
+|---|---|---|
+| The socket's copy | 200 | 335 |
+| Sorting packets | | 66 |
+| Read twice, correct, encode, write 0.71 | 460 | 746 |
+| Copy 0.71 to the builder | 150 | 373 |
+| Parity | 110 | 180 |
+| Copy 1.42 to storage, and write | 300 | 725 |
+| The front-end's loop | | 73 |
+| Control, whose cost hardly depends on the rate | | 520 |
+| **All** | **1,220** | **3,020** |
+
+The copies' floors are from the first table, and the encoder's is its own speed on an undisturbed core. Other runs of the same program took 2,400 to 2,750 in all. So the data path is at about twice its floor, and the aim of 1.0 is under that floor.
+
+### What failed
+
+One core, the median of 15 or 21 rounds in turn, with AVX-512 and then AVX2.
+
+| Idea | Before | After |
+|---|---|---|
+| J as `offset`: correct four frames together, not eight | 468; 599 | 476; 625 |
+| J as `offset`: prefetch words into L1, and counts into L2 | 468; 599 | 463; 583 |
+| H: frames back to back, so that prefetches past a frame's end hit | 355; 488 | 349; 460 |
+| H: also prefetch the next frame's sample | 355; 488 | 376; 461 |
+| H: fetch offsets while splitting, not while coding | 355; 488 | 375; 472 |
+
+All are within the noise. With AVX2 the same code took 490 to 760 for J's `photons`, depending on what shared its core.
+So my guess for the whole hall's 0.88 is that sixteen encoders and their sources share physical cores. **That was not confirmed, and H's front-end is unchanged.**

@@ -6,6 +6,7 @@ import shutil
 import signal
 import sys
 import tempfile
+import tomllib
 from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
@@ -58,6 +59,14 @@ def make_parser(prog: str, description: str, faults: list[str]) -> argparse.Argu
     add("--fetch-dir", type=Path, help="another disk for the copy that is checked")
     add("--dark-trains", type=int, default=DARK_TRAINS, help="length of the dark run")
     add("--warm-up-trains", type=int, default=40, help="recorded first, and not timed")
+    add(
+        "--hall",
+        type=tomllib.loads,
+        action="append",
+        default=[],
+        metavar="KEY=VALUE",
+        help="a further key of [hall], in TOML",
+    )
     add("--json", action="store_true", help="print one JSON object")
     return parser
 
@@ -112,6 +121,7 @@ def _run(options: argparse.Namespace, folder: Path, measure: Measure) -> Figures
             "builder_memory_gb": options.builder_memory_gb,
             "survive.any": options.survive,
             "survive.of": "node",
+            **{key: value for it in options.hall for key, value in it.items()},
         },
         bright=options.bright,
         block_trains=options.block_trains,
