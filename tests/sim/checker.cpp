@@ -225,7 +225,7 @@ void Checker::on_finished(const Run& run) {
     if (train.verdict.saved() && !world_.failed()) check_parity(run, train);
   }
   // Files that have never moved must be there when `run wait` returns, unless the run was
-  // deleted and the catalog has forgotten that.
+  // deleted and the catalog has forgotten that. Those of scattered modules must be there at rest.
   const bool undamaged = !deleted_.contains(run.id) &&
                          std::ranges::all_of(disks_, [](const Disk& it) { return !it.harmed; });
   for (const auto& [range, placement] : run.placements) {
@@ -236,7 +236,7 @@ void Checker::on_finished(const Run& run) {
     const auto is_given_up = [](const Train* it) { return it->verdict.reason == Reason::given_up; };
     if (std::ranges::any_of(trains_of({run.id, range}), is_given_up)) continue;
     if (saved.was_freed({run.id, range})) continue;  // Even if this catalog has forgotten that.
-    const std::string why = misfiled(run, range, placement.nodes);
+    const std::string why = misfiled(run, range, placement.nodes, placement.scattered);
     if (!why.empty()) world_.fail("run {} has finished, but {}", raw(run.id), why);
   }
   if (tally.total() != run.trains_before(*run.last + 1)) {

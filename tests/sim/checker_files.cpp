@@ -115,7 +115,7 @@ void Checker::on_visible(unsigned node, FileKey name, const Disk::File& file) {
 }
 
 // In the order of their names, a module's files must list each of the range's saved trains once.
-std::string Checker::misfiled(const Run& run, std::uint32_t range, StorageSet up) const {
+std::string Checker::misfiled(const Run& run, std::uint32_t range, StorageSet up, ModuleSet excused) const {
   if (run.placement(range)->is_freed()) return {};
   std::vector<TrainId> saved;
   ModuleSet with_frames;
@@ -126,7 +126,7 @@ std::string Checker::misfiled(const Run& run, std::uint32_t range, StorageSet up
     }
   }
   std::ranges::sort(saved);
-  for (unsigned module = 0; module < run.settings.shape.modules; ++module) {
+  for (const unsigned module : (ModuleSet::first(run.settings.shape.modules) - excused).members()) {
     const FileKey name{{run.id, range}, module_part(module)};
     std::map<unsigned, const FileContents*> by_segment;
     for (const unsigned node : up.members()) {

@@ -271,15 +271,18 @@ Layout landed_layout(const RunSettings& run, const Verdict& verdict) {
   return lay_out(run, StorageSet::first(run.storage), verdict.train);
 }
 
+unsigned home_of(const Run& run, const std::vector<Segment>& segments, TrainId train) {
+  const std::uint64_t row = run.trains_before(train) % run.settings.trains_per_file;
+  return std::prev(std::ranges::upper_bound(segments, row, {}, &Segment::first))->node;
+}
+
 Layout layout_in(const Run& run, const Placement& placement, const Verdict& verdict) {
   const RunSettings rule = rule_of(run, placement);
   if (placement.homes.empty()) return lay_out(rule, placement.nodes, verdict.train);
   Layout layout = landed_layout(run.settings, verdict);
-  const std::uint64_t row = run.trains_before(verdict.train) % run.settings.trains_per_file;
   for (unsigned module = 0; module < placement.homes.size(); ++module) {
-    const std::vector<Segment>& segments = placement.homes[module];
-    layout.modules[module] =
-        std::prev(std::ranges::upper_bound(segments, row, {}, &Segment::first))->node;
+    if (placement.scattered.contains(module)) continue;
+    layout.modules[module] = home_of(run, placement.homes[module], verdict.train);
   }
   return fit_to(rule, std::move(layout), placement.nodes, placement.takers,
                 turn_id(run, verdict.train));

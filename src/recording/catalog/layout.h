@@ -49,6 +49,9 @@ StorageSet nodes_of(const StorageTable& table);
 // Where the train's pieces were when it was saved. A guess if its verdict does not say.
 Layout landed_layout(const RunSettings& run, const Verdict& verdict);
 
+// The node of the one of a module's segments that has this train.
+unsigned home_of(const Run& run, const std::vector<Segment>& segments, TrainId train);
+
 // Where the placement of its range keeps the pieces of a saved train.
 Layout layout_in(const Run& run, const Placement& placement, const Verdict& verdict);
 

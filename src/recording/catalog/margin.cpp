@@ -1,5 +1,6 @@
 #include "catalog/margin.h"
 
+#include "catalog/ledger_copies.h"
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -50,7 +51,8 @@ Margin margin_of_range(const Protection& now, const Run& run, std::uint32_t inde
   RunSettings rule = rule_of(run, placement);
   if (former != nullptr) rule.protection = former->protection.value_or(run.settings.protection);
 
-  Margin margin = Margin::of_copies(now, nodes - absent);
+  Margin margin = Margin::of_copies(
+      now, ledger_holders(run.id, rule.protection, nodes, placement.ledger_copies) - absent);
   if (index == RangeKey::kConstants) {
     for (unsigned module = 0; module < rule.shape.modules; ++module) {
       margin.include(Margin::of_copies(now, constants_holders(rule, nodes, module) - absent));
@@ -71,7 +73,8 @@ Margin margin_of_range(const Protection& now, const Run& run, std::uint32_t inde
 
 bool lie_alike(const Placement& one, const Placement& other) {
   return one.loss().is_nothing() && one.settled() && other.settled() && one.nodes == other.nodes &&
-         one.is_freed() == other.is_freed() && one.protection == other.protection;
+         one.is_freed() == other.is_freed() && one.protection == other.protection &&
+ one.ledger_copies == other.ledger_copies;
 }
 
 }  // namespace

@@ -19,6 +19,7 @@ struct Arrangement {
   Homes homes;
   StorageSet takers;
   std::optional<Protection> protection;
+  ModuleSet scattered;
 };
 
 // What one node cannot get of its share.
@@ -52,6 +53,12 @@ struct Placement {
 
   // Nodes that have frames although it is freed. They keep them until it is freed again.
   StorageSet leftovers;
+
+  // These modules' pieces stay where they landed, in files that are not HDF5. A later version
+  // gathers them in their homes.
+  ModuleSet scattered;
+  // How many of the nodes keep the ledger (ledger_copies.h), under every version. 0 means all.
+  std::uint8_t ledger_copies = 0;
 
   [[nodiscard]] bool is_freed() const { return freed_for != ExportId{}; }
   [[nodiscard]] bool has_frames() const { return !is_freed() || !leftovers.empty(); }

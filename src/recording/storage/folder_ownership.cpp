@@ -111,7 +111,9 @@ bool FolderOwnership::void_earlier_holds() {
                                           placement.nodes,
                                           placement.homes,
                                           placement.takers,
-                                          placement.protection});
+                                          placement.protection,
+                                          /*degraded=*/false,
+                                          placement.scattered});
       }
     }
   }

@@ -1,5 +1,6 @@
 #include "storage/piece_server.h"
 
+#include "catalog/ledger_copies.h"
 #include <algorithm>
 #include <memory>
 
@@ -52,18 +53,23 @@ void add_stranded(Shelf& shelf, RangeKey range, std::vector<PieceInfo>& pieces) 
   pieces.erase(std::ranges::unique(pieces, {}, &PieceInfo::key).begin(), pieces.end());
 }
 
-// The shelf tells of a removed file only while it remembers it.
-bool lacks_a_file(const Catalog& catalog, RangeKey range, unsigned node, const ShelfListing& held) {
+// The shelf tells of a removed file only while it remembers it. Where that takes a ledger which
+// the node does not keep, or the places of scattered pieces, only a pass can tell.
+bool may_lack_a_file(const Catalog& catalog, RangeKey range, unsigned node, const ShelfListing& held) {
   const Placement* placement = catalog.placement(range);
   if (placement == nullptr || range.is_constants() || !placement->holding.contains(node))
     return false;
+  if (!placement->scattered.empty() && !placement->is_freed()) return true;
   for (unsigned module = 0; module < placement->homes.size() && !placement->is_freed(); ++module) {
     if (std::ranges::count(placement->homes[module], node, &Segment::node) != 0 &&
         !held.files.contains({range, module_part(module)})) {
       return true;
     }
   }
-  return !held.files.contains(file_of(ledger_key(range)));
+  if (ledger_holders(*catalog.find(range.run), *placement).contains(node)) {
+    return !held.files.contains(file_of(ledger_key(range)));
+  }
+  return !placement->is_freed() && !held.files.contains({range, parity_part(0)});
 }
 
 // Its damage cannot be mended, and every pass that looked would call for another.
@@ -334,7 +340,7 @@ void PieceServer::step(std::list<Listing>::iterator listing) {
           const RangeKey range = listing->request.range;
           const unsigned self = host_.self().index;
           if ((!held->problems.empty() && (listing->audit || !has_a_loss(catalog_, range))) ||
-              (listing->audit && lacks_a_file(catalog_, range, self, *held)) ||
+              (listing->audit && may_lack_a_file(catalog_, range, self, *held)) ||
               (*ledger && is_due_parity(catalog_, range, self, *held, **ledger))) {
             suspect_(range);
           }

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "catalog/damage.h"
+#include "catalog/ledger_copies.h"
 #include "catalog/ledger_row.h"
 #include "storage/calibration.h"
 #include "storage/file_identity.h"
@@ -139,6 +140,7 @@ void RangeRepair::look_for_confirmed_pieces() {
     confirmed.homes = former.homes;
     confirmed.takers = former.takers;
     confirmed.protection = former.protection;
+    confirmed.scattered = former.scattered;
   } else if (!placement_.holding.contains(self)) {
     return;
   }
@@ -156,7 +158,7 @@ void RangeRepair::get_ledger() {
     return plan_trains({{key, placement_.ledger}, run()->ledger_bytes(range_.index)});
   }
   context_.reader.copy(
-      key, placement_.ledger, placement_.nodes,
+      key, placement_.ledger, ledger_holders(*run(), placement_),
       [self = shared_from_this(), key](const std::optional<Piece>& ledger) {
         if (ledger) return self->plan_trains(*ledger);
         self->look_for({key, self->placement_.ledger}, [self] { self->confirm(); });
@@ -255,7 +257,7 @@ void RangeRepair::plan_trains(const Piece& ledger) {
       share_of_trains(context_.catalog, range_, placement_, ledger_, context_.host.self().index);
   if (placement_.is_freed()) take_over_leftovers();
   if (keeps_leftovers_) is_settled_ = false;  // No other node has them in its share, to keep.
-  if (!holds(ledger.info)) keep(ledger);
+  if (share_.contains(file_of(ledger.info.key)) && !holds(ledger.info)) keep(ledger);
 
   std::map<const Verdict*, std::vector<Part>> missing;
   for (const FileShare& file : share_ | std::views::values) {
@@ -516,9 +518,16 @@ void RangeRepair::seal(Shelf& shelf, FileKey file, const std::vector<PieceKey>& 
     for (const PieceInfo& piece : share_.at(file).pieces) shown.push_back(piece.key);
     std::ranges::set_difference(pieces, shown, std::back_inserter(contents->unlisted));
     std::ranges::sort(contents->unlisted);
+  } else if (is_visible(file)) {
+    shelf.set_visible(file, false);  // It was HDF5 under another placement.
   }
   shelf.seal(file, pieces, contents);
   if (contents && (!placement_.sealed || placement_.settled())) shelf.set_visible(file, true);
+}
+
+bool RangeRepair::is_visible(FileKey file) const {
+  const auto found = listing_.files.find(file);
+  return found != listing_.files.end() && found->second == ShelfListing::State::visible;
 }
 
 bool RangeRepair::is_open(FileKey file) const {

@@ -5,6 +5,7 @@
 
 #include "catalog/damage.h"
 #include "catalog/homes.h"
+#include "catalog/ledger_copies.h"
 
 namespace trainline {
 
@@ -54,7 +55,9 @@ Share share_of_trains(const Catalog& catalog, RangeKey range, const Placement& p
                       const LedgerBlock& ledger, unsigned node) {
   const Run& run = *catalog.find(range.run);
   Share share;
-  share[file_of(ledger_key(range))].pieces.push_back({ledger_key(range), placement.ledger});
+  if (ledger_holders(run, placement).contains(node)) {
+    share[file_of(ledger_key(range))].pieces.push_back({ledger_key(range), placement.ledger});
+  }
   if (placement.is_freed()) return share;
 
   for (const Verdict& verdict : ledger) {
@@ -75,7 +78,7 @@ Share share_of_trains(const Catalog& catalog, RangeKey range, const Placement& p
   for (unsigned module = 0; module < homes.size(); ++module) {
     const std::vector<Segment>& segments = homes[module];
     const auto own = std::ranges::find(segments, node, &Segment::node);
-    if (own == segments.end()) continue;
+    if (own == segments.end() || placement.scattered.contains(module)) continue;
     const std::uint32_t end = own + 1 == segments.end() ? UINT32_MAX : own[1].first;
     FileContents contents = contents_of(catalog, range.run, {}, module);
     for (const Verdict& verdict : ledger) {

@@ -26,8 +26,8 @@ void print(const Figures& it, bool every_share) {
   if (!it.failure.empty()) return fmt::print(" | FAILED: {}\n", it.failure);
   fmt::print(" | sent: front-ends {:.2f} builders {:.2f} storage {:.2f}", it.from_frontends,
              it.from_builders, it.from_storage);
-  fmt::print(" | shares {:.2f} to {:.2f} | sealed {:.2f} W | files {:.2f}\n",
-             std::ranges::min(it.shares), std::ranges::max(it.shares), it.sealed_w, it.files);
+  fmt::print(" | shares {:.2f} to {:.2f} | sealed {:.2f} W, gathered {:.2f} W | files {:.2f}\n",
+             std::ranges::min(it.shares), std::ranges::max(it.shares), it.sealed_w, it.gathered_w, it.files);
   if (every_share) fmt::print("shares: {:.2f}\n", fmt::join(it.shares, " "));
 }
 
@@ -39,6 +39,7 @@ int run(int argc, char** argv) {
   app.add_option("--builders", trial.builders)->check(CLI::PositiveNumber);
   app.add_option("--storage", trial.storage)->check(CLI::Range(4, 128));
   app.add_option("--trains", trial.trains)->check(CLI::PositiveNumber);
+  app.add_option("--trains-per-file", trial.trains_per_file)->check(CLI::PositiveNumber);
   app.add_option("--gbit", trial.gbit_s, "A link's speed")->check(CLI::PositiveNumber);
   app.add_flag("--bright", trial.bright, "Pieces of 39 MB instead of 20");
   app.add_option("--load", trial.load, "Of the storage links")->check(CLI::PositiveNumber);
@@ -52,6 +53,8 @@ int run(int argc, char** argv) {
   app.add_option("--lose-builders", trial.lost_builders);
   app.add_option("--lose-control", trial.lost_control)->check(CLI::Range(0, 1));
   app.add_option("--slow-storage", trial.slowed_storage, "These keep a third of their speed");
+  app.add_option("--silences", trial.silences_hz,
+                 "How often a second a builder hears nothing from some storage node for 1 s");
   app.add_flag_callback(
       "--faults",
       [&] {

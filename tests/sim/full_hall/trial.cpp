@@ -23,6 +23,7 @@ constexpr double kSlowest = 2.0 / 3;
 constexpr double kFastest = 4.0 / 3;
 constexpr double kSteadyForW = 5;
 constexpr Duration kStep = 100ms;
+constexpr Duration kSilence = 1s;
 constexpr Duration kLimit = 900s;
 
 double w_of(const Trial& trial) {
@@ -36,6 +37,7 @@ Plan plan_of(const Trial& trial) {
   config.detector.shape = {.modules = trial.modules, .frames = 16, .rows = 4, .cols = 32};
   config.hall.builders = trial.builders;
   config.hall.storage = trial.storage;
+  config.hall.trains_per_file = trial.trains_per_file;
   const std::uint64_t train_bytes = config.detector.shape.train_bytes();
   config.hall.builder_memory_bytes = 8 * train_bytes;
   config.hall.storage_memory_bytes = 3 * train_bytes;
@@ -92,6 +94,7 @@ class Player {
     for (const Duration end = world_.now() + kLimit; !hall_.await(reached, kStep);) {
       if (world_.failed() || world_.now() > end) throw std::runtime_error("the run never ended");
       if (trial_.links == Trial::Links::varying) vary_links();
+      if (is_recording_) cause_silences();
       for (unsigned node = 0; node < trial_.storage && is_recording_; ++node) {
         capacity_[node] += 1 / to_seconds(hall_.machine(storage_node(node)).byte_time);
       }
@@ -128,12 +131,25 @@ class Player {
     }
   }
 
+  // Each hits a builder that has a train. As on real machines, a few nodes get half of them.
+  void cause_silences() {
+    for (silences_due_ += trial_.silences_hz * to_seconds(kStep);
+         silences_due_ >= 1 && !builder_of_.empty(); --silences_due_) {
+      const auto newest = std::min<std::size_t>(builder_of_.size(), trial_.storage / 2);
+      const unsigned builder = std::next(builder_of_.rbegin(), world_.random.below(newest))->second;
+      const unsigned among = world_.random.below(2) == 0 ? trial_.storage : 1 + trial_.storage / 12;
+      silent_until_[{storage_node(world_.random.below(among)), builder_node(builder)}] =
+          world_.now() + kSilence;
+    }
+  }
+
   void count(NodeId from, NodeId to, const Message& message) {
     // A grant goes the other way than the bytes that it asks for.
     if (const auto* pull = std::get_if<Pull>(&message)) {
       sent_[Role::frontend] += pull->size;
       attempts_.insert({pull->key.train, from.index});
       pulling_[from.index] = pull->key.train;
+      builder_of_[pull->key.train] = from.index;
       pulled_at_[pull->key.train] = world_.wall();
     } else if (const auto* piece = std::get_if<PiecePull>(&message);
                piece != nullptr && piece->key.part.kind != Part::Kind::ledger) {
@@ -176,6 +192,11 @@ class Player {
       count(from, to, message);
       return true;
     };
+    hall_.network.holds_up = [this](NodeId from, NodeId to, const Message& /*message*/) {
+      const auto silence = silent_until_.find({from, to});
+      return silence == silent_until_.end() ? Duration{}
+                                            : std::max(Duration{}, silence->second - world_.now());
+    };
     const Run& run = start(trial_.trains);
     is_recording_ = true;
     until([&] { return world_.wall() >= beat().trigger_of(run.first + trial_.faults_at); });
@@ -186,6 +207,12 @@ class Player {
     note_trains(run, figures);
     until([&] { return run.finished(); });
     figures.sealed_w = to_seconds(world_.now() - decided) / figures.w_s;
+    until([&] {
+      return std::ranges::all_of(run.placements | std::views::values, [](const Placement& it) {
+        return it.scattered.empty() && it.settled();
+      });
+    });
+    figures.gathered_w = to_seconds(world_.now() - decided) / figures.w_s;
     note_traffic(run, figures);
   }
 
@@ -236,6 +263,9 @@ class Player {
   std::map<Role, double> sent_;
   std::set<std::pair<TrainId, unsigned>> attempts_;
   std::map<TrainId, WallTime> pulled_at_;
+  std::map<TrainId, unsigned> builder_of_;
+  double silences_due_ = 0;
+  std::map<std::pair<NodeId, NodeId>, Duration> silent_until_;  // By sender and receiver.
   std::map<unsigned, TrainId> pulling_;  // By builder: the train that it pulled last.
   std::map<unsigned, double> taken_;     // By storage node.
   std::map<unsigned, double> capacity_;  // Likewise: its speed, summed over the steps of the run.

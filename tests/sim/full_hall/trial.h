@@ -22,6 +22,7 @@ struct Trial {
   unsigned builders = 112;
   unsigned storage = 56;
   unsigned trains = 768;
+  unsigned trains_per_file = 256;
   double gbit_s = 2.2;
   bool bright = false;
   double load = 0.8;  // Of all storage links together, before any fault. It sets the train rate.
@@ -33,6 +34,8 @@ struct Trial {
   unsigned lost_builders = 0;
   unsigned lost_control = 0;
   unsigned slowed_storage = 0;  // And these keep a third of their speed.
+  // So often a second, a builder hears nothing from some storage node for a while, and parks.
+  double silences_hz = 0;
   unsigned faults_at = 64;      // The train at whose trigger the faults begin.
 
   std::uint64_t seed = 1;
@@ -53,6 +56,7 @@ struct Figures {
   // By storage node that is left: its part of what builders sent, over its part of the speed.
   std::vector<double> shares;
   double sealed_w = 0;  // After the last verdict.
+  double gathered_w = 0;  // Likewise, until every module's files are HDF5.
   double files = 0;     // For a module and range.
   std::string failure;  // A broken promise, or what never ended.
 };

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "catalog/homes.h"
+#include "catalog/ledger_copies.h"
 #include "catalog/saved_trains.h"
 #include "client/runs/run_facts.h"
 #include "files/names.h"
@@ -39,7 +40,8 @@ StorageSet nodes_with(const Survey& survey, const PieceKey& key, Digest digest) 
 
 std::string path_of(const Run& run, unsigned node, FileKey file) {
   std::string name = sealed_name(file);
-  if (file.part.kind == Part::Kind::module) {
+  if (file.part.kind == Part::Kind::module &&
+      !run.placement(file.range.index)->scattered.contains(file.part.index)) {
     const std::vector<Segment> segments =
         homes_of(run.settings, *run.placement(file.range.index))[file.part.index];
     name = visible_name(file, run.settings.processing, run.settings.detector_name,
@@ -110,7 +112,7 @@ void audit_ledger(const Run& run, const Survey& survey, const AuditStandard& sta
                                               trains_of(run, range),
                                               too_few_copies(holders.size(), standard.due)));
   } else if (standard.is_at_rest) {
-    name_missing_copies(run, survey, key, placement.nodes - holders, findings);
+    name_missing_copies(run, survey, key, ledger_holders(run, placement) - holders, findings);
   }
 }
 

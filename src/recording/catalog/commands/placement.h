@@ -17,6 +17,8 @@ struct Place {
   StorageSet takers;
   std::optional<Protection> protection;
   bool degraded = false;
+  ModuleSet scattered;
+  std::uint8_t ledger_copies = 0;  // Only the first version's counts.
 };
 
 // Replaces what the node has said that it cannot get of its share under this version. Takes effect

@@ -32,7 +32,7 @@ bool Catalog::execute(const Place& command) {
   }
   if (placement->sealed && placement->settled()) {
     placement->former = {placement->nodes, placement->homes, placement->takers,
-                         placement->protection};
+                         placement->protection, placement->scattered};
   }
   placement->degraded = placement->degraded || command.degraded;
   placement->earlier_loss = placement->loss();
@@ -44,6 +44,8 @@ bool Catalog::execute(const Place& command) {
   placement->homes = command.homes;
   placement->takers = command.takers;
   placement->protection = command.protection;
+  placement->scattered = command.scattered;
+  if (command.version == 1) placement->ledger_copies = command.ledger_copies;
   return true;
 }
 

@@ -11,9 +11,11 @@
 #include "catalog/damage.h"
 #include "catalog/dark_runs.h"
 #include "catalog/layout.h"
+#include "catalog/ledger_copies.h"
 #include "catalog/limping.h"
 #include "catalog/margin.h"
 #include "control/placement/room_forecast.h"
+#include "control/placement/scattering.h"
 
 namespace trainline {
 namespace {
@@ -309,8 +311,19 @@ std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const Ru
     return place_on(range, run, storages.working, storages);
   }
   if (!placement.settled()) return std::nullopt;
+  if (!placement.scattered.empty() && !placement.is_freed()) {
+    return gather_scattered(range, placement, storages);
+  }
   if (std::optional<Place> place = add_spares(range, run, rule, storages)) return place;
   return hand_back(range, run, rule, storages.imbalance);
+}
+
+// The run no longer waits for this move, so it gets only the links' spare time.
+std::optional<Place> Placer::gather_scattered(RangeKey range, const Placement& placement,
+                                              const Storages& storages) {
+  if (!(placement.nodes - storages.working).empty()) return std::nullopt;
+  return Place{range,           placement.version + 1, placement.nodes,
+               placement.homes, placement.takers,      placement.protection};
 }
 
 std::optional<Place> Placer::hand_back(RangeKey range, const Run& run, const RunSettings& rule,
@@ -340,6 +353,7 @@ std::optional<Place> Placer::return_to_former(RangeKey range, const Placement& p
   place.homes = former.homes;
   place.takers = former.takers;
   place.protection = former.protection;
+  place.scattered = former.scattered;
   return place;
 }
 
@@ -364,7 +378,22 @@ Place Placer::place_on(RangeKey range, const Run& run, StorageSet nodes,
   Offers offers = offers_of(run, nodes, storages);
   place.takers = offers.takers();
   place.homes = choose_homes(run, range.index, offers);
+  if (place.version == 1) place.ledger_copies = choose_ledger_copies(run, range.index, nodes);
+  if (!run.placement(range.index)->sealed && has_room_to_gather_later(run, range, nodes)) {
+    // A pass has so much under way at once, so less takes hardly longer than nothing.
+    place.scattered = modules_to_leave_scattered(run, place, config_.hall.storage_memory_bytes / 4);
+  }
   return place;
+}
+
+// Recording keeps room free for a range's first seal, but not for a move.
+bool Placer::has_room_to_gather_later(const Run& run, RangeKey range, StorageSet nodes) const {
+  const double module_bytes = expected_piece_footprint(keeper_.catalog(), run.settings, &run) *
+                              static_cast<double>(trains_in(run, range));
+  const unsigned share = run.settings.shape.modules / nodes.size() + 1;
+  return (nodes & view_.full_storage()).empty() &&
+         std::ranges::all_of(rooms_of(config_, view_, nodes & view_.working_storage()),
+                             [&](const auto& room) { return room.second > kMostMoving * share * module_bytes; });
 }
 
 // The constants in use lack them if an earlier release placed them, or room or nodes were short.
@@ -571,8 +600,12 @@ StorageSet Placer::choose(RangeKey range, const RunSettings& rule, const Placeme
     const bool is_better = meets_floor(rule, working) || (!gone.empty() && working.size() >= 2);
     if (must_move && is_better && working == expected) return working;
     // Not for ever: whichever nodes are left then take what there is, and note what is lost. Of a
-    // freed range there is only the ledger, which each of them has.
-    const StorageSet awaited = gone - (placement.is_freed() ? storages.dead : storages.lost);
+    // freed range there is only the ledger, and one copy of that is enough.
+    const auto has_all = [&] {
+      const Run& run = *keeper_.catalog().find(range.run);
+      return placement.is_freed() && !(ledger_holders(run, placement) - gone).empty();
+    };
+    const StorageSet awaited = gone - (!gone.empty() && has_all() ? storages.dead : storages.lost);
     if (!gone.empty() && !must_move && awaited.empty() && working == expected) return working;
   }
   // Nodes that have come back may hold just what the others are missing. But one may still be slow,

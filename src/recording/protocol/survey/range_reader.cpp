@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "catalog/ledger_copies.h"
 #include "processing/parity/parity.h"
 
 namespace trainline {
@@ -242,7 +243,7 @@ void RangeReader::read_archived(const Run& run, std::uint32_t range,
                                 std::optional<T> (*decode)(const Bytes&),
                                 std::function<void(std::optional<T>)> done) {
   const Placement& placement = run.placements.at(range);
-  copy(ledger_key({run.id, range}), placement.ledger, placement.nodes,
+  copy(ledger_key({run.id, range}), placement.ledger, ledger_holders(run, placement),
        [decode, done = std::move(done)](const std::optional<Piece>& piece) {
          done(piece ? decode(piece->bytes) : std::nullopt);
        });
