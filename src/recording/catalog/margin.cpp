@@ -1,11 +1,12 @@
 #include "catalog/margin.h"
 
-#include "catalog/ledger_copies.h"
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <ranges>
 #include <vector>
+
+#include "catalog/ledger_copies.h"
 
 namespace trainline {
 namespace {

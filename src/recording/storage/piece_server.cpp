@@ -1,10 +1,10 @@
 #include "storage/piece_server.h"
 
-#include "catalog/ledger_copies.h"
 #include <algorithm>
 #include <memory>
 
 #include "catalog/layout.h"
+#include "catalog/ledger_copies.h"
 #include "protocol/transfer/bundle.h"
 
 namespace trainline {
