@@ -10,7 +10,6 @@ class Scattered : public Script {
  protected:
   static constexpr unsigned kNodes = 8;
   static constexpr unsigned kTrains = 96;
-  static constexpr NodeId kHome = storage_node(3);
 
   void SetUp() override {
     Plan plan = small_hall();
@@ -30,17 +29,22 @@ class Scattered : public Script {
     }
   }
 
-  // One node refuses every other train, so those pieces are parked. It returns once all are decided.
+  // Each node ignores every fourth train, so those pieces are parked, and none is relieved.
   const trainline::Run& record_with_parking() {
-    hall->network.tap = [this](NodeId from, NodeId to, const Message& message) {
+    hall->network.tap = [](NodeId from, NodeId to, const Message& message) {
       const auto* offer = std::get_if<PieceOffer>(&message);
-      return offer == nullptr || to != kHome || from.role != Role::builder ||
-             raw(offer->info.key.train) % 2 == 0;
+      return offer == nullptr || from.role != Role::builder ||
+             raw(offer->info.key.train) % 4 != to.index % 4;
     };
     const auto& run = start(kTrains);
     until([&] { return run.all_decided(); });
     hall->network.tap = nullptr;
     return run;
+  }
+
+  static bool lies_scattered(const trainline::Run& run) {
+    const Placement& placement = *run.placement(0);
+    return !(placement.former ? placement.former->scattered : placement.scattered).empty();
   }
 
   Hall* hall = nullptr;
@@ -55,17 +59,17 @@ TEST_P(Scattered, ModulesAreSealedAtOnceAndGatheredLater) {
   const Duration decided = world.now();
   until([&] { return run.finished(); });
   EXPECT_LT(world.now() - decided, 300ms);
-  EXPECT_FALSE(run.placement(0)->scattered.empty());
+  EXPECT_TRUE(lies_scattered(run));
   EXPECT_TRUE(reads_back(run));
   rest();
-  EXPECT_TRUE(run.placement(0)->scattered.empty());
+  EXPECT_FALSE(lies_scattered(run));
   EXPECT_EQ(run.tally.complete, kTrains);
 }
 
 TEST_P(Scattered, ModulesSurviveTheLossOfAnyNodeBeforeTheyAreGathered) {
   const auto& run = record_with_parking();
   until([&] { return run.finished(); });
-  ASSERT_FALSE(run.placement(0)->scattered.empty());
+  ASSERT_TRUE(lies_scattered(run));
   const Fault loss = swap_disk(*hall, world.random.below(kNodes), {});
   EXPECT_TRUE(reads_back(run));
   suffer(loss, 1s);

@@ -8,7 +8,7 @@ namespace {
 constexpr StorageSet kAll = StorageSet::first(128);
 
 TEST(LedgerCopies, AreOnEveryNodeOfARangeThatAnEarlierReleasePlaced) {
-  EXPECT_EQ(ledger_holders(Run{}, Placement{.nodes = kAll}), kAll);
+  EXPECT_EQ(ledger_holders(trainline::Run{}, Placement{.nodes = kAll}), kAll);
 }
 
 TEST(LedgerCopies, LieOnDifferentMachinesAndInEveryRack) {

@@ -79,7 +79,7 @@ class _Operator:
         self._step, self._hall = step, hall
         self._began = time.time()
         self._ready_s = 0.0
-        self._dark_usable_s = math.nan
+        self._dark_saved_s = self._dark_usable_s = math.nan
         self._run: Recording | None = None
         self._before: dict[str, Json] = {}
         self._share_bytes_per_s = 0.0
@@ -94,6 +94,8 @@ class _Operator:
         dark = hall.record_when_ready("--dark", "--trains", self._step.options.dark_trains)
         dark.wait()
         self._dark_usable_s = dark.finished_after_s or math.nan
+        decided_at = max(row.decided_at for row in dark.history.ledger)
+        self._dark_saved_s = decided_at - dark.trigger_of(dark.last)
         sample = self._hall.record_when_ready("--processing", "offset", "--trains", 1)
         sample.wait()
         self._share_bytes_per_s = share_bytes_per_s(hall.spec, sample)
@@ -140,6 +142,7 @@ class _Operator:
                 "parkings": growth(self._before, after, "parkings"),
                 **flaws,
                 "ready_after_s": self._ready_s,
+                "dark_saved_after_s": self._dark_saved_s,
                 "dark_usable_after_s": self._dark_usable_s,
                 "sent_per_byte_saved": _sent_by_frontends(self._before, after) / max(saved, 1),
                 "first_trigger_at": run.trigger_of(run.first),
@@ -161,6 +164,7 @@ class _Operator:
         if not run.sealed_at or not recording.wants_check(self._step, self.figures):
             return None
         wait_for("`verify` to pass", run.verified, _PATIENCE_S, 1)
+        wait_for("scattered modules to be gathered", self._storage_rests, _PATIENCE_S, 1)
         return {"started": run.history.started, "ledger": list(map(asdict, run.history.ledger))}
 
     def judge(self, hosts: dict[str, Json]) -> None:
@@ -182,6 +186,14 @@ class _Operator:
 
     def close(self) -> None:
         self._hall.close()
+
+    def _storage_rests(self) -> bool:
+        """It looks twice, since one move may follow another."""
+        for _ in range(2):
+            time.sleep(1)
+            if any(it.get("ranges_to_check") for it in self._hall.cli.status().values()):
+                return False
+        return True
 
     def _keep_story(self, run: Recording, status: dict[str, Json], folder: Path) -> None:
         """Keeps all that it was told, each node's status, and why the worst trains were late."""
