@@ -1,6 +1,8 @@
 // How soon a dark run can be used, and what making its constants costs. The checker compares every
 // later train with the constants that the catalog names.
 
+#include <set>
+
 #include "catalog/layout.h"
 #include "sim/script.h"
 
@@ -64,13 +66,33 @@ TEST_P(DarkRun, OutlivesAMakerThatDiesAtAnyMoment) {
 
 TEST_P(DarkRun, DoesNotWaitForAMakerThatIsSlow) {
   Hall& hall = open_hall();
-  const trainline::Run& dark = record_dark();
-  const NodeId maker = maker_of_first_module(hall, dark);
+  const NodeId maker = storage_node(0);
   hall.machine(maker).compute_delay = 30s;
+  const trainline::Run& dark = record_dark();
+  ASSERT_EQ(maker, maker_of_first_module(hall, dark));
   EXPECT_TRUE(hall.await([&] { return dark.has_constants(); }, 10s));
   hall.machine(maker).compute_delay = {};
   hall.wait(30s);
   expect_usable(dark);
+}
+
+// The trains may have to come from the very node that is slow.
+TEST_P(DarkRun, IsReadByOnlyOneMoreHolderIfItsMakerIsSlow) {
+  Hall& hall = open_hall();
+  const NodeId maker = storage_node(0);
+  hall.machine(maker).compute_delay = 30s;
+  const trainline::Run& dark = record_dark();
+  ASSERT_EQ(maker, maker_of_first_module(hall, dark));
+  std::set<NodeId> readers;
+  hall.network.tap = [&](NodeId from, NodeId /*to*/, const Message& message) {
+    const auto* request = std::get_if<PieceRequest>(&message);
+    if (request != nullptr && request->key.part == module_part(0)) readers.insert(from);
+    return true;
+  };
+  until([&] { return dark.has_constants(); });
+  hall.network.tap = nullptr;
+  readers.erase(maker);
+  EXPECT_EQ(readers.size(), 1U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, DarkRun, kScriptSeeds);

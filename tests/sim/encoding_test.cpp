@@ -33,6 +33,13 @@ class Encoding : public Script {
     }
     return bytes;
   }
+  static std::uint64_t all_constants(const Hall& hall, const trainline::Run& run) {
+    std::uint64_t bytes = 0;
+    for (const ModuleConstants& module : hall.catalog().find(run.settings.dark_run)->constants) {
+      bytes += module.digest.size;
+    }
+    return bytes;
+  }
   // While the tap lasts, no builder gets constants, and nor does one front-end.
   static void withhold_constants(Hall& hall) {
     hall.network.tap = [](NodeId /*from*/, NodeId to, const Message& message) {
@@ -60,13 +67,14 @@ class Encoding : public Script {
   }
 };
 
-TEST_P(Encoding, BuildersOfAHealthyHallLoadNoConstants) {
+TEST_P(Encoding, OnlyTwoBuildersOfAHealthyHallLoadAModulesConstants) {
   Hall& hall = open();
   take_dark();
   const auto& run = start({.trains = kTrains, .processing = Processing::photons});
   rest();
   EXPECT_EQ(with_results(run), kTrains);
-  EXPECT_THAT(constants_on_builders(hall), testing::Each(0U));
+  const std::uint64_t all = all_constants(hall, run);
+  EXPECT_THAT(constants_on_builders(hall), testing::ElementsAre(all, all, 0U));
 }
 
 TEST_P(Encoding, NoTrainIsLostToASilentHolderOfConstants) {
@@ -116,11 +124,11 @@ TEST_P(Encoding, WithoutConstantsAFrontEndLeavesTheCountingToTheBuilders) {
   EXPECT_EQ(hall.status(kOdd)["unjudged_trains"], kTrains);
   EXPECT_EQ(hall.status(frontend_node(1))["unjudged_trains"], 0);
   const Digest one = hall.catalog().find(run.settings.dark_run)->constants[0].digest;
-  EXPECT_EQ(std::ranges::max(constants_on_builders(hall)), one.size);
+  EXPECT_EQ(constants_on_builders(hall).back(), one.size);  // The others keep all anyway.
   suffer(fault, 0s);
   rest();
   hall.wait(65s);
-  EXPECT_THAT(constants_on_builders(hall), testing::Each(0U));
+  EXPECT_EQ(constants_on_builders(hall).back(), 0U);
   EXPECT_EQ(run.tally.complete, kTrains);
   EXPECT_EQ(with_results(run), kTrains);
   EXPECT_TRUE(reads_back(run));

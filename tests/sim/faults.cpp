@@ -146,6 +146,12 @@ Fault lose_drive(Hall& hall, unsigned node, unsigned drive) {
   return {[&hall, node, drive] { hall.disks[node].replace_drive(drive); }};
 }
 
+void forget_constants(Hall& hall) {
+  for (const NodeId node : hall.config.nodes()) {
+    if (node.role == Role::frontend || node.role == Role::builder) power_off(hall, node).heal();
+  }
+}
+
 Fault on_all(Hall& hall, std::optional<Role> role, Fault (*fault)(Hall&, NodeId), Duration spread) {
   Fault all{.heals_within = spread};
   std::vector<Action> heals;

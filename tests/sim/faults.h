@@ -37,6 +37,8 @@ Fault swap_disk(Hall& hall, unsigned node, Disk::Image image);
 Fault damage_disk(Hall& hall, unsigned node);
 // One of the disks of a running node. It heals by being replaced with an empty one.
 Fault lose_drive(Hall& hall, unsigned node, unsigned drive);
+// Front-ends and builders lose their power for a moment, and so the constants that they could lend.
+void forget_constants(Hall& hall);
 // The same fault on every node of a role, or of the hall. They heal up to `spread` apart.
 Fault on_all(Hall& hall, std::optional<Role> role, Fault (*fault)(Hall&, NodeId),
              Duration spread = 0s);

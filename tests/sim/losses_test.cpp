@@ -178,6 +178,7 @@ TEST_P(Losses, NoRunStartsOnConstantsThatAreGone) {
   const auto& dark = start({.trains = 10, .dark = true});
   rest();
   const Fault fault = mount_late(*hall, StorageSet::first(3));
+  forget_constants(*hall);
   for (const Duration wait : {2s, 20s}) {
     hall->wait(wait);
     EXPECT_THAT(hall->await(hall->client().start({.trains = 1}), kLimit).value().cause,
@@ -195,6 +196,7 @@ TEST_P(Losses, NorBeforeNodesThatAreBackHaveLookedForTheirConstants) {
   start({.trains = 10, .dark = true});
   rest();
   for (const unsigned node : {0U, 1U, 2U}) swap_disk(*hall, node, {}).heal();
+  forget_constants(*hall);
   const auto is_ready = [&](unsigned node) {
     return hall->status(storage_node(node)).value("ready", false);
   };
@@ -209,6 +211,7 @@ TEST_P(Losses, LostConstantsAreReplacedByAGoodDarkRunAndAWorseOneIsNamed) {
   const auto& lost = start({.trains = 10, .dark = true});
   rest();
   for (const unsigned node : {0U, 1U, 2U}) swap_disk(*hall, node, {}).heal();
+  forget_constants(*hall);
   until([&] { return !destroyed_constants(lost).empty(); });
 
   const auto& worse = start({.trains = 2, .dark = true});

@@ -1,5 +1,6 @@
 // Constants have copies to spare for the trains that are saved after a loss.
 
+#include "catalog/damage.h"
 #include "catalog/layout.h"
 #include "sim/drains.h"
 #include "sim/full_disks.h"
@@ -26,6 +27,12 @@ class SpareConstants : public Script {
         hall.disks, [&](const Disk& it) { return it.intact(constants_key(dark->id, module)); });
   }
 
+  static void prevent_loans(Hall& hall) {
+    hall.network.tap = [](NodeId /*from*/, NodeId to, const Message& message) {
+      return to.role == Role::storage || !std::holds_alternative<PieceRequest>(message);
+    };
+  }
+  static Fault replace_disk(Hall& hall, NodeId node) { return swap_disk(hall, node.index, {}); }
   // All but so many of the nodes that have module 2's constants.
   std::vector<Fault> strike_holders(Hall& hall, Fault (*fault)(Hall&, NodeId), unsigned spared) {
     std::vector<Fault> faults;
@@ -90,6 +97,7 @@ TEST_P(SpareConstants, GoToANodeThatWasAwayForTheDarkRun) {
 
 TEST_P(SpareConstants, ThatAreAllAwayEndARunOnlyIfTheyStayAway) {
   Hall& hall = open_with_constants(7);
+  prevent_loans(hall);
   hall.checker.expects_losses = true;
   const trainline::Run& run = start(StartRequest{});
   for (const Duration away :
@@ -102,6 +110,35 @@ TEST_P(SpareConstants, ThatAreAllAwayEndARunOnlyIfTheyStayAway) {
   }
   EXPECT_EQ(run.end_cause, EndCause::constants_lost);
   EXPECT_TRUE(reads_back(run));
+}
+
+TEST_P(SpareConstants, ThatAreAllDestroyedAreBorrowedFromTheirFrontEnd) {
+  Hall& hall = open_with_constants(7);
+  hall.checker.expects_losses = true;
+  const trainline::Run& run = start({.trains = 100, .processing = Processing::photons});
+  hall.wait(1s);
+  hall.network.tap = [](NodeId from, NodeId /*to*/, const Message& message) {
+    const auto* offer = std::get_if<PieceOffer>(&message);
+    return offer == nullptr || from.role != Role::builder || !offer->info.key.range.is_constants();
+  };
+  for (const Fault& loss : strike_holders(hall, replace_disk, 0)) loss.heal();
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, 100U);
+  until([&] { return copies(hall, 2) >= 3; });
+  EXPECT_TRUE(destroyed_constants(*dark).empty());
+}
+
+TEST_P(SpareConstants, ThatAreAllAwayCostNoTrainThoughTheirFrontEndRestarts) {
+  Hall& hall = open_with_constants(7);
+  hall.checker.expects_losses = true;
+  const trainline::Run& run = start({.trains = 200, .processing = Processing::photons});
+  hall.wait(1s);
+  strike_holders(hall, power_off, 0);
+  power_off(hall, frontend_node(2)).heal();
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.lost, 0U);
+  EXPECT_GT(run.tally.complete, 170U);
+  EXPECT_EQ(run.end_cause, EndCause::none);
 }
 
 // The judge finds any train that is saved meanwhile.
@@ -134,6 +171,7 @@ TEST_P(SpareConstants, OnNodesThatDiedBehindACutDoNotCount) {
 
 TEST_P(SpareConstants, ThatStayAwayKeepTrainsWaitingUntilThoseAreGivenUp) {
   Hall& hall = open_with_constants(7);
+  prevent_loans(hall);
   hall.checker.expects_losses = true;
   const trainline::Run& run = start(40);
   until([&] { return run.tally.complete >= 10; });
@@ -178,6 +216,7 @@ TEST_P(SpareConstants, ThatAreAllGoneStartNoRunThoughOneOfTheirNodesIsBackEmpty)
   }
   std::vector<Fault> losses;
   for (const unsigned node : holders.members()) losses.push_back(swap_disk(hall, node, {}));
+  forget_constants(hall);
   hall.wait(6s);
   recover(hall, holders);
   losses.front().heal();

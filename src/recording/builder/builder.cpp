@@ -153,6 +153,7 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
     grant();
   } else if (from.role == Role::storage) {
     storage_.heard_from(from.index);
+    if (constants_.lender().on_message(from, message)) return;
     if (const auto* pull = std::get_if<PiecePull>(&message)) {
       progress_.note({pull->key.range.run, pull->key.train}, host_.now());
       timer_.on_pull(from.index, *pull);
@@ -184,6 +185,7 @@ void Builder::on_link(NodeId peer, bool up) {
   mirror_.on_link(peer, up);
   receiver_.on_link(peer, up);
   reader_.on_link(peer, up);
+  constants_.lender().on_link(peer, up);
   sender_.on_link(peer, up);
   recent_.on_link(peer, up);
   if (peer.role == Role::client && !up) desk_.on_unlinked(peer);
@@ -216,6 +218,7 @@ Duration Builder::on_tick() {
   mirror_.on_tick();
   receiver_.on_tick();
   reader_.on_tick();
+  constants_.keep_for_others(modules_kept_by(host_.self().index, config_.hall.builders, modules()));
   constants_.on_tick();
   desk_.on_tick();
   analyst_.on_tick();

@@ -37,11 +37,12 @@ struct Job : std::enable_shared_from_this<Job> {
   unsigned module = 0;
   std::function<std::vector<float>()> read_gain;  // Empty if every gain is 1.
   std::function<void(std::optional<Calibration>)> done;
+  std::function<bool()> is_needed;
 
   std::uint32_t next_range = 0;
   std::vector<Verdict> due;  // Of the present range, last first.
   LedgerBlock range_ledger;
-  std::shared_ptr<Survey> survey;  // Null while its own disk has had every piece.
+  std::shared_ptr<Survey> survey;  // Null while every piece has been where its verdict says.
   std::vector<Bytes> pieces;
   // With gain stages, all but the last piece go in here as they come.
   std::optional<StageFrames> added;
@@ -62,7 +63,7 @@ struct Job : std::enable_shared_from_this<Job> {
 
   void advance() {
     const Run* run = catalog.find(dark_run);
-    if (run == nullptr || run->deleted || run->settings.imported || !run->all_decided()) {
+    if (run == nullptr || run->deleted || run->settings.imported || !run->all_decided() || !is_needed()) {
       done(std::nullopt);
     } else if (run->settings.shape.stages() > 1 && pieces.size() > 1) {
       add_older_piece(run->settings);
@@ -222,12 +223,13 @@ struct Job : std::enable_shared_from_this<Job> {
       self->advance();
     };
     if (survey) return reader.gather(survey, verdict, {part}, on_got);
-    if (verdict.layout.node_of(part) != host.self().index) return ask_all_nodes();
+    const std::optional<unsigned> landed = verdict.layout.node_of(part);
+    if (!landed) return ask_all_nodes();
     const RangeKey range{dark_run, next_range - 1};
-    const auto own = std::make_shared<Survey>(Survey{.range = range});
-    own->pieces[verdict.key(range, part)] = {verdict.info(range, part, verdict.pieces[module]),
-                                             StorageSet::only(host.self().index)};
-    reader.copy_parts(own, verdict, {part}, on_got);
+    const auto hint = std::make_shared<Survey>(Survey{.range = range});
+    hint->pieces[verdict.key(range, part)] = {verdict.info(range, part, verdict.pieces[module]),
+                                             StorageSet::only(*landed)};
+    reader.copy_parts(hint, verdict, {part}, on_got);
   }
 
   void ask_all_nodes() {
@@ -356,7 +358,7 @@ struct Job : std::enable_shared_from_this<Job> {
 
 void calibrate(Host& host, const Config& config, const Catalog& catalog, RangeReader& reader,
                RunId dark_run, unsigned module,
-               std::function<void(std::optional<Calibration>)> done) {
+               std::function<void(std::optional<Calibration>)> done, std::function<bool()> is_needed) {
   const auto job = std::make_shared<Job>(host, catalog, reader);
   job->dark_run = dark_run;
   job->module = module;
@@ -371,6 +373,7 @@ void calibrate(Host& host, const Config& config, const Catalog& catalog, RangeRe
     job->reads_all = run->settings.shape.gain_stages == GainStages::jungfrau;
   }
   job->done = std::move(done);
+  job->is_needed = std::move(is_needed);
   job->advance();
 }
 

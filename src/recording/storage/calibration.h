@@ -16,10 +16,11 @@ struct Calibration {
 
 // Computes a module's constants from the first saved trains of a dark run that have the module.
 // The gains are read afresh. Every node with the same gains gets the same result, or nothing if one
-// of those trains is out of reach. Imported constants cannot be computed.
+// of those trains is out of reach. Imported constants cannot be computed. It gives up between two
+// steps once `is_needed` says no.
 void calibrate(Host& host, const Config& config, const Catalog& catalog, RangeReader& reader,
                RunId dark_run, unsigned module,
-               std::function<void(std::optional<Calibration>)> done);
+               std::function<void(std::optional<Calibration>)> done, std::function<bool()> is_needed);
 
 // The most that `calibrate` reads and holds for one module.
 std::uint64_t trains_to_read(const Run& dark);

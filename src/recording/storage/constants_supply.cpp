@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "catalog/layout.h"
-#include "storage/calibration.h"
 
 namespace trainline {
 namespace {
@@ -30,7 +29,7 @@ void ConstantsSupply::get(unsigned module, const Placement& placement, Done done
   if (const Digest digest = dark.constants[module].digest; digest.size != 0) {
     return copy(module, digest, placement.nodes);
   }
-  want.compute_at = host_.now() + patience_for_maker(dark, placement.nodes);
+  want.patience = patience_for_maker(dark, placement.nodes);
   advance(module);
 }
 
@@ -44,31 +43,40 @@ void ConstantsSupply::advance() {
 
 void ConstantsSupply::advance(unsigned module) {
   const Want& want = wants_.at(module);
+  if (want.patience == Duration::max()) return;  // They had been made before it asked.
+  const Run* dark = catalog_.find(dark_run_);
+  if (dark == nullptr || module >= dark->constants.size()) {
+    if (!want.is_computing && !want.is_copying) finish(module, {}, {});
+    return;
+  }
+  const std::vector<unsigned> makers = makers_of(want);
+  const auto turn = std::ranges::find(makers, host_.self().index) - makers.begin();
+  const Duration each = std::max(want.patience, 2 * own_time_);
+  const Duration waited = host_.now() - began_;
+  const Digest digest = dark->constants[module].digest;
+  if (digest.size != 0 && !want.is_copying && has_room_for(digest.size)) {
+    const bool is_from_first = turn != 0 && waited < each;
+    return copy(module, digest, is_from_first ? StorageSet::only(makers.front()) : want.holders);
+  }
   if (want.is_computing) return;
-  // Where all are slow, computing for the others would only make that worse.
-  if (making_.empty() && host_.now() >= std::max(want.compute_at, expected_by_)) {
+  if (digest.size == 0 && (turn == 0 || dark->deleted)) {
+    making_.insert(module);
     return compute(module);
   }
-  if (want.is_copying) return;
-  const Run* dark = catalog_.find(dark_run_);
-  if (dark == nullptr || module >= dark->constants.size()) return finish(module, {}, {});
-  const unsigned maker = maker_of(want);
-  if (const Digest digest = dark->constants[module].digest; digest.size != 0) {
-    if (has_room_for(digest.size)) copy(module, digest, StorageSet::only(maker));
-  } else if (maker == host_.self().index || dark->deleted) {
-    making_.insert(module);
-    compute(module);
-  }
+  // Where all are slow, computing for the others would only make that worse.
+  if (making_.empty() && waited >= std::max<std::ptrdiff_t>(turn, 1) * each) compute(module);
 }
 
-// The module's home usually has its dark trains on its own disk.
-unsigned ConstantsSupply::maker_of(const Want& want) {
+// The holders that are able to, in their order. The first is the module's home, which usually has
+// the dark trains on its own disk.
+std::vector<unsigned> ConstantsSupply::makers_of(const Want& want) {
   const Placement* latest = catalog_.placement({dark_run_, RangeKey::kConstants});
   StorageSet able =
       want.holders & reader_.responsive() & (latest == nullptr ? StorageSet{} : latest->nodes);
   able.insert(host_.self().index);
-  const StorageSet from_home = able - StorageSet::first(want.home);
-  return (from_home.empty() ? able : from_home).lowest();
+  std::vector<unsigned> makers = able.members();
+  std::ranges::rotate(makers, std::ranges::lower_bound(makers, want.home));
+  return makers;
 }
 
 void ConstantsSupply::copy(unsigned module, Digest digest, StorageSet from) {
@@ -102,21 +110,35 @@ void ConstantsSupply::compute_some() {
     to_compute_.pop_front();
     if (!wants_.contains(module)) continue;
     ++computing_;
+    const auto self = shared_from_this();
     calibrate(host_, config_, catalog_, reader_, dark_run_, module,
-              [self = shared_from_this(), module](std::optional<Calibration> made) {
-                --self->computing_;
-                self->compute_some();
-                if (!made) return self->finish(module, {}, {});
-                self->finish(module, std::move(made->piece), std::move(made->record));
-              });
+              std::bind_front(&ConstantsSupply::on_computed, self, module),
+              [self, module] { return self->wants_.contains(module); });
   }
+}
+
+// Other gains than they were first made with give other bytes.
+void ConstantsSupply::on_computed(unsigned module, std::optional<Calibration> made) {
+  --computing_;
+  compute_some();
+  const Run* dark = catalog_.find(dark_run_);
+  const Digest known =
+      dark != nullptr && module < dark->constants.size() ? dark->constants[module].digest : Digest{};
+  const auto settle = [self = shared_from_this(), module, made](std::optional<Piece> borrowed) {
+    if (borrowed || !made) return self->finish(module, std::move(borrowed), {});
+    self->finish(module, made->piece, made->record);
+  };
+  if (known.size == 0 || !wants_.contains(module) || (made && made->piece.info.digest == known)) {
+    return settle(std::nullopt);
+  }
+  borrower_.borrow({constants_key(dark_run_, module), known}, settle);
 }
 
 void ConstantsSupply::finish(unsigned module, std::optional<Piece> piece,
                              std::optional<ModuleConstants> record) {
   if (making_.contains(module)) {
     making_.erase(module);
-    expected_by_ = host_.now() + (host_.now() - began_);
+    own_time_ = host_.now() - began_;
   }
   if (auto want = wants_.extract(module)) want.mapped().done(std::move(piece), std::move(record));
 }

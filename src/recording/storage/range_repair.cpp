@@ -99,7 +99,7 @@ void RangeRepair::on_listed() {
   share_ = share_of_constants(*run(), placement_, self);
   lacking_constants_ = ModuleSet{};
   supply_ = std::make_shared<ConstantsSupply>(context_.host, context_.config, context_.catalog,
-                                              context_.reader, range_.run);
+                                              context_.reader, context_.borrower, range_.run);
   for (const FileShare& file : share_ | std::views::values) {
     const PieceInfo& wanted = file.pieces.front();
     if (wanted.digest.size != 0 && holds(wanted)) continue;

@@ -45,6 +45,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
     Shelf& shelf;
     PieceStore& store;
     RangeReader& reader;
+    ConstantsBorrower& borrower;
     Rebuilder& rebuilder;
     SpareTime& spare;
     FreeingProofs& proofs;

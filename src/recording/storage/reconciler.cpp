@@ -47,7 +47,7 @@ bool has_no_place(const Catalog& catalog, RangeKey range) {
 }  // namespace
 
 Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, CatalogGuard& guard,
-                       Shelf& shelf, PieceStore& store, RangeReader& reader, Rebuilder& rebuilder,
+                       Shelf& shelf, PieceStore& store, RangeReader& reader, ConstantsBorrower& borrower, Rebuilder& rebuilder,
                        SpareTime& spare)
     : host_(host),
       mirror_(mirror),
@@ -59,6 +59,7 @@ Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, 
                shelf,
                store,
                reader,
+               borrower,
                rebuilder,
                spare,
                proofs_,

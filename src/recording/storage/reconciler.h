@@ -25,7 +25,7 @@ namespace trainline {
 class Reconciler {
  public:
   Reconciler(Host& host, const Config& config, CatalogMirror& mirror, CatalogGuard& guard,
-             Shelf& shelf, PieceStore& store, RangeReader& reader, Rebuilder& rebuilder,
+             Shelf& shelf, PieceStore& store, RangeReader& reader, ConstantsBorrower& borrower, Rebuilder& rebuilder,
              SpareTime& spare);
 
   void on_command(const Command& command);

@@ -28,6 +28,10 @@ class SpareTime {
     }
     beam_bytes_ += bytes;
   }
+  // Once the last open run has all its verdicts, there is no need to wait for more trains.
+  void note_open_runs(bool any) {
+    if (std::exchange(has_open_runs_, any) && !any) beam_at_ = host_.now() - kBeamOffAfter;
+  }
   [[nodiscard]] bool beam_is_on() const { return host_.now() - beam_at_ < kBeamOffAfter; }
 
   // How much may be on its way out. The link is at least as fast as the trains come in by it, so
@@ -66,6 +70,7 @@ class SpareTime {
   Host& host_;
   std::size_t least_bytes_;
   IsWriting is_writing_;
+  bool has_open_runs_ = false;
   Instant beam_at_{};
   Instant counting_since_{};
   std::uint64_t beam_bytes_ = 0;

@@ -73,6 +73,7 @@ class Storage : public Node {
   FolderOwnership ownership_;
   PieceReceiver receiver_;
   RangeReader reader_;
+  ConstantsBorrower borrower_{host_, config_};
   Room room_;
   Room::Debtor debtor_{room_, [this] {
                          return dues_of(config_, catalog(), host_.self().index,

@@ -42,6 +42,7 @@ int run(int argc, char** argv) {
   app.add_option("--trains-per-file", trial.trains_per_file)->check(CLI::PositiveNumber);
   app.add_option("--gbit", trial.gbit_s, "A link's speed")->check(CLI::PositiveNumber);
   app.add_flag("--bright", trial.bright, "Pieces of 39 MB instead of 20");
+  app.add_flag("--dark", trial.dark, "Records a dark run, which is sealed once it is usable");
   app.add_option("--load", trial.load, "Of the storage links")->check(CLI::PositiveNumber);
   app.add_option("--buffer", trial.buffer_w, "How many W a front-end's buffer lasts");
   const std::map<std::string, Trial::Links> links{{"equal", Trial::Links::equal},

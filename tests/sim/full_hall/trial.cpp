@@ -83,9 +83,9 @@ class Player {
  private:
   [[nodiscard]] const Beat& beat() const { return hall_.config.detector.beat; }
 
-  const Run& start(unsigned trains) {
+  const Run& start(unsigned trains, bool dark = false) {
     const std::optional<Reply> reply =
-        hall_.await(hall_.client().start({.trains = trains}), kLimit);
+        hall_.await(hall_.client().start({.trains = trains, .dark = dark}), kLimit);
     if (!reply) throw std::runtime_error("the start was not answered");
     if (reply->result != Reply::Result::done) throw std::runtime_error(reply->cause);
     return *hall_.catalog().find(reply->run);
@@ -198,13 +198,16 @@ class Player {
       return silence == silent_until_.end() ? Duration{}
                                             : std::max(Duration{}, silence->second - world_.now());
     };
-    const Run& run = start(trial_.trains);
+    const Run& run = start(trial_.trains, trial_.dark);
     is_recording_ = true;
     until([&] { return world_.wall() >= beat().trigger_of(run.first + trial_.faults_at); });
     strike(run);
     until([&] { return run.all_decided(); });
     is_recording_ = false;
     const Duration decided = world_.now();
+    for (unsigned node = 0; node < trial_.storage && trial_.dark; ++node) {
+      hall_.machine(storage_node(node)).compute_delay = 1s;
+    }
     note_trains(run, figures);
     for (unsigned builder = 0; builder < trial_.builders; ++builder) {
       if (!hall_.is_up(builder_node(builder))) continue;

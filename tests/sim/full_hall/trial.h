@@ -26,6 +26,7 @@ struct Trial {
   unsigned trains_per_file = 256;
   double gbit_s = 2.2;
   bool bright = false;
+  bool dark = false;  // It is then sealed once its constants are, and computing those takes 1 s.
   double load = 0.8;  // Of all storage links together, before any fault. It sets the train rate.
   double buffer_w = 3;
   Links links = Links::equal;

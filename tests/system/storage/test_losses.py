@@ -165,8 +165,11 @@ def test_the_bytes_of_a_damaged_only_copy_stay_and_count_again_once_they_read(ri
 def test_a_run_is_refused_while_storage_lacks_its_constants(rig):
     # Replayed frames have light, so a second dark run of them may rightly be passed over.
     hall = start(rig, dark=True, synthetic=True)
+    lenders = [*hall.spec.nodes("frontend"), *hall.spec.nodes("builder")]
+    faults.kill(hall, *lenders)
+    shutil.rmtree(hall.folder / "data/.cache", ignore_errors=True)
     take_disks(hall, "storage-2", *VICTIMS)
-    hall.revive("storage-2", *VICTIMS)
+    hall.revive("storage-2", *VICTIMS, *lenders)
 
     def refusal():
         reply = hall.cli("run", "start", "--trains", 1)

@@ -30,19 +30,19 @@ def test_constants_of_an_earlier_release_gain_their_spares(rig, version):
     expect.flawless(hall, hall.record("--trains", 5))
 
 
-def test_a_run_ends_once_all_copies_of_its_constants_are_gone(rig):
+def test_a_run_goes_on_with_the_constants_that_other_nodes_have_in_memory(rig):
     hall = rig.start(light(rig, storage=7, extra_toml="[recovery]\npatience_s = 5\n"))
     expect.at_rest(hall)
     await_trains(run := hall.record())
     holders = holders_of_constants(hall, 1)
-    faults.kill(hall, *holders)
-
-    def end_cause():
-        return hall.cli("run", "show", run.run).one().get("end_cause") == "constants_lost"
-
-    wait_for("the run to end", end_cause, 40)
+    faults.kill(hall, "frontend-0", *holders)
+    hall.revive("frontend-0")
+    wait_for("new copies", lambda: len(set(holders_of_constants(hall, 1)) - set(holders)) > 1, 40)
+    await_trains(run)
+    assert hall.cli("run", "show", run.run).one()["end_cause"] == "none"
     hall.revive(*holders)
-    run.wait()
+    hall.cli("run", "stop").ok()
+    assert run.wait()["lost"] == 0
     expect.reads_back(hall, run)
 
 

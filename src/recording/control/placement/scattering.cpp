@@ -50,7 +50,8 @@ ModuleSet modules_to_leave_scattered(const Run& run, const Place& place, std::ui
     const Layout landed = landed_layout(run.settings, verdict);
     ModuleSet modules;
     for (const unsigned module : verdict.present().members()) {
-      if (landed.modules[module] != home_of(run, place.homes[module], verdict.train)) {
+      const unsigned node = landed.modules[module];
+      if (place.nodes.contains(node) && node != home_of(run, place.homes[module], verdict.train)) {
         modules.insert(module);
       }
     }

@@ -22,12 +22,14 @@ ModuleRecipes::ModuleRecipes(Host& host, const Config& config, const Catalog& ca
                  &receiver_) {}
 
 void ModuleRecipes::on_message(NodeId storage, const Message& message, const Bytes& payload) {
+  if (constants_.lender().on_message(storage, message)) return;
   if (!reader_.on_message(storage, message)) receiver_.on_message(storage, message, payload);
 }
 
 void ModuleRecipes::on_link(NodeId peer, bool up) {
   receiver_.on_link(peer, up);
   reader_.on_link(peer, up);
+  constants_.lender().on_link(peer, up);
 }
 
 Duration ModuleRecipes::on_tick() {

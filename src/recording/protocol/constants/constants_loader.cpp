@@ -9,6 +9,7 @@ namespace trainline {
 namespace {
 
 constexpr Duration kRetryAfter = 30ms;
+constexpr Duration kRetryKeepingAfter = 5s;  // Nothing waits for those.
 constexpr unsigned kAtOnce = 8;              // They come from different storage nodes.
 constexpr Duration kLongestSilence = 300ms;  // Trains may be waiting.
 constexpr Duration kKeepDemanded = 1min;
@@ -40,6 +41,7 @@ void ConstantsLoader::on_tick(RunId also) {
       drop_demanded(set);
     }
   }
+  lender_.on_tick();
   pass_over_silent_holders();
   load_next();
 }
@@ -59,9 +61,17 @@ void ConstantsLoader::pass_over_silent_holders() {
 }
 
 void ConstantsLoader::drop_demanded(Set& set) const {
-  for (const unsigned module : (set.loaded - modules_).members()) set.modules[module].bytes = {};
-  set.loaded = set.loaded & modules_;
+  const ModuleSet staying = modules_ | kept_;
+  for (const unsigned module : (set.loaded - staying).members()) set.modules[module].bytes = {};
+  set.loaded = set.loaded & staying;
   set.failed = set.for_saving = set.for_viewing = {};
+}
+
+const Piece* ConstantsLoader::loaded(const PieceKey& key) const {
+  const auto set = sets_.find(key.range.run);
+  if (set == sets_.end() || !set->second.loaded.contains(key.part.index)) return nullptr;
+  const Piece& piece = set->second.modules[key.part.index];
+  return piece.info.key == key ? &piece : nullptr;
 }
 
 void ConstantsLoader::demand(RunId dark_run, ModuleSet modules, Use use) {
@@ -106,6 +116,8 @@ void ConstantsLoader::load_next() {
   if (host_.now() < resume_at_) return;
   for (auto& [id, set] : sets_) load_some(id, set, modules_ | set.for_saving, kAtOnce);
   for (auto& [id, set] : sets_) load_some(id, set, set.for_viewing, 1);
+  if (host_.now() < resume_keeping_at_) return;
+  for (auto& [id, set] : sets_) load_some(id, set, kept_, 1);
 }
 
 void ConstantsLoader::load_some(RunId id, Set& set, ModuleSet wanted, unsigned at_once) {
@@ -158,6 +170,7 @@ void ConstantsLoader::fetch(const PieceInfo& wanted, StorageSet holders) {
     if (!fetched) {
       const auto set = sets_.find(wanted.key.range.run);
       if (set != sets_.end()) set->second.failed.insert(wanted.key.part.index);
+      resume_keeping_at_ = host_.now() + kRetryKeepingAfter;
       return finish(wanted, std::nullopt);
     }
     if (cache_ == nullptr) return finish(wanted, fetched->bytes);

@@ -5,6 +5,7 @@
 
 #include "catalog/catalog.h"
 #include "protocol/constants/constants_cache.h"
+#include "protocol/constants/constants_lender.h"
 #include "protocol/mirror/dark_in_use.h"
 #include "protocol/survey/range_reader.h"
 
@@ -29,6 +30,10 @@ class ConstantsLoader {
         cache_(cache),
         shape_(shape),
         modules_(modules) {}
+
+  // It loads these too, when it has nothing else to load, and lends what it has to storage.
+  void keep_for_others(ModuleSet modules) { kept_ = modules; }
+  [[nodiscard]] ConstantsLender& lender() { return lender_; }
 
   // `also` is one more dark run that is wanted.
   void on_tick(RunId also = {});
@@ -71,6 +76,7 @@ class ConstantsLoader {
   void pass_over_silent_holders();
   void load_some(RunId id, Set& set, ModuleSet wanted, unsigned at_once);
   void drop_demanded(Set& set) const;
+  [[nodiscard]] const Piece* loaded(const PieceKey& key) const;
 
   Host& host_;
   const Catalog& catalog_;
@@ -79,6 +85,8 @@ class ConstantsLoader {
   ConstantsCache* cache_;
   Shape shape_;
   ModuleSet modules_;
+  ModuleSet kept_;
+  ConstantsLender lender_{host_, [this](const PieceKey& key) { return loaded(key); }};
   DarkInUse choice_{catalog_, shape_};
   std::map<RunId, Set> sets_;
   std::map<PieceKey, Fetch> fetches_;  // The latest for each.
@@ -86,6 +94,7 @@ class ConstantsLoader {
   unsigned turn_ = host_.self().index;  // Builders start at different modules.
   unsigned loading_ = 0;
   Instant resume_at_{};
+  Instant resume_keeping_at_{};
 };
 
 }  // namespace trainline
