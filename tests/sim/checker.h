@@ -126,7 +126,7 @@ class Checker {
                                      Tolerance due) const;
   [[nodiscard]] std::string exposure(RangeKey range, StorageSet up, Count count) const;
   [[nodiscard]] std::string misfiled(const Run& run, std::uint32_t range, StorageSet up,
- ModuleSet excused = {}) const;
+                                     ModuleSet excused = {}) const;
   [[nodiscard]] bool is_sealed_in(unsigned node, const PieceKey& key) const;
   [[nodiscard]] bool has_lost(const Run& run, const PieceInfo& piece) const;
   [[nodiscard]] std::string leftover(unsigned node, StorageSet up) const;

@@ -115,7 +115,8 @@ void Checker::on_visible(unsigned node, FileKey name, const Disk::File& file) {
 }
 
 // In the order of their names, a module's files must list each of the range's saved trains once.
-std::string Checker::misfiled(const Run& run, std::uint32_t range, StorageSet up, ModuleSet excused) const {
+std::string Checker::misfiled(const Run& run, std::uint32_t range, StorageSet up,
+                              ModuleSet excused) const {
   if (run.placement(range)->is_freed()) return {};
   std::vector<TrainId> saved;
   ModuleSet with_frames;

@@ -61,7 +61,8 @@ bool is_whole_on_storage(const Run& run, const Placement& placement) {
   }
   const auto is_left = [&](const Segment& it) { return placement.leftovers.contains(it.node); };
   const Homes homes = homes_of(run.settings, placement);
-  if (placement.scattered.empty() && std::ranges::all_of(homes | std::views::join, is_left)) return true;
+  if (placement.scattered.empty() && std::ranges::all_of(homes | std::views::join, is_left))
+    return true;
   const Protection then = rule_of(run, placement).protection;
   return run.settings.redundancy &&
          Margin::of_layouts(then, then, placement.nodes, placement.nodes - placement.leftovers)

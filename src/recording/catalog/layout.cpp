@@ -281,7 +281,8 @@ Layout layout_in(const Run& run, const Placement& placement, const Verdict& verd
   if (placement.homes.empty()) return lay_out(rule, placement.nodes, verdict.train);
   Layout layout = landed_layout(run.settings, verdict);
   for (unsigned module = 0; module < placement.homes.size(); ++module) {
-    if (placement.scattered.contains(module) && placement.nodes.contains(layout.modules[module])) continue;
+    if (placement.scattered.contains(module) && placement.nodes.contains(layout.modules[module]))
+      continue;
     layout.modules[module] = home_of(run, placement.homes[module], verdict.train);
   }
   return fit_to(rule, std::move(layout), placement.nodes, placement.takers,

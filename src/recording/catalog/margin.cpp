@@ -75,7 +75,7 @@ Margin margin_of_range(const Protection& now, const Run& run, std::uint32_t inde
 bool lie_alike(const Placement& one, const Placement& other) {
   return one.loss().is_nothing() && one.settled() && other.settled() && one.nodes == other.nodes &&
          one.is_freed() == other.is_freed() && one.protection == other.protection &&
- one.ledger_copies == other.ledger_copies;
+         one.ledger_copies == other.ledger_copies;
 }
 
 }  // namespace

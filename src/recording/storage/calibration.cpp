@@ -63,7 +63,8 @@ struct Job : std::enable_shared_from_this<Job> {
 
   void advance() {
     const Run* run = catalog.find(dark_run);
-    if (run == nullptr || run->deleted || run->settings.imported || !run->all_decided() || !is_needed()) {
+    if (run == nullptr || run->deleted || run->settings.imported || !run->all_decided() ||
+        !is_needed()) {
       done(std::nullopt);
     } else if (run->settings.shape.stages() > 1 && pieces.size() > 1) {
       add_older_piece(run->settings);
@@ -228,7 +229,7 @@ struct Job : std::enable_shared_from_this<Job> {
     const RangeKey range{dark_run, next_range - 1};
     const auto hint = std::make_shared<Survey>(Survey{.range = range});
     hint->pieces[verdict.key(range, part)] = {verdict.info(range, part, verdict.pieces[module]),
-                                             StorageSet::only(*landed)};
+                                              StorageSet::only(*landed)};
     reader.copy_parts(hint, verdict, {part}, on_got);
   }
 
@@ -358,7 +359,8 @@ struct Job : std::enable_shared_from_this<Job> {
 
 void calibrate(Host& host, const Config& config, const Catalog& catalog, RangeReader& reader,
                RunId dark_run, unsigned module,
-               std::function<void(std::optional<Calibration>)> done, std::function<bool()> is_needed) {
+               std::function<void(std::optional<Calibration>)> done,
+               std::function<bool()> is_needed) {
   const auto job = std::make_shared<Job>(host, catalog, reader);
   job->dark_run = dark_run;
   job->module = module;

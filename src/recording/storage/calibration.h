@@ -20,7 +20,8 @@ struct Calibration {
 // steps once `is_needed` says no.
 void calibrate(Host& host, const Config& config, const Catalog& catalog, RangeReader& reader,
                RunId dark_run, unsigned module,
-               std::function<void(std::optional<Calibration>)> done, std::function<bool()> is_needed);
+               std::function<void(std::optional<Calibration>)> done,
+               std::function<bool()> is_needed);
 
 // The most that `calibrate` reads and holds for one module.
 std::uint64_t trains_to_read(const Run& dark);

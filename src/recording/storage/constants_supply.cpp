@@ -122,8 +122,9 @@ void ConstantsSupply::on_computed(unsigned module, std::optional<Calibration> ma
   --computing_;
   compute_some();
   const Run* dark = catalog_.find(dark_run_);
-  const Digest known =
-      dark != nullptr && module < dark->constants.size() ? dark->constants[module].digest : Digest{};
+  const Digest known = dark != nullptr && module < dark->constants.size()
+                           ? dark->constants[module].digest
+                           : Digest{};
   const auto settle = [self = shared_from_this(), module, made](std::optional<Piece> borrowed) {
     if (borrowed || !made) return self->finish(module, std::move(borrowed), {});
     self->finish(module, made->piece, made->record);

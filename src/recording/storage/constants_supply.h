@@ -26,7 +26,12 @@ class ConstantsSupply : public std::enable_shared_from_this<ConstantsSupply> {
 
   ConstantsSupply(Host& host, const Config& config, const Catalog& catalog, RangeReader& reader,
                   ConstantsBorrower& borrower, RunId dark_run)
-      : host_(host), config_(config), catalog_(catalog), reader_(reader), borrower_(borrower), dark_run_(dark_run) {}
+      : host_(host),
+        config_(config),
+        catalog_(catalog),
+        reader_(reader),
+        borrower_(borrower),
+        dark_run_(dark_run) {}
 
   // `placement` gives this node the module. It may call `done` at once.
   void get(unsigned module, const Placement& placement, Done done);

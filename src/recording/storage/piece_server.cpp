@@ -55,7 +55,8 @@ void add_stranded(Shelf& shelf, RangeKey range, std::vector<PieceInfo>& pieces) 
 
 // The shelf tells of a removed file only while it remembers it. Where that takes a ledger which
 // the node does not keep, or the places of scattered pieces, only a pass can tell.
-bool may_lack_a_file(const Catalog& catalog, RangeKey range, unsigned node, const ShelfListing& held) {
+bool may_lack_a_file(const Catalog& catalog, RangeKey range, unsigned node,
+                     const ShelfListing& held) {
   const Placement* placement = catalog.placement(range);
   if (placement == nullptr || range.is_constants() || !placement->holding.contains(node))
     return false;

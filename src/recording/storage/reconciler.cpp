@@ -47,23 +47,15 @@ bool has_no_place(const Catalog& catalog, RangeKey range) {
 }  // namespace
 
 Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, CatalogGuard& guard,
-                       Shelf& shelf, PieceStore& store, RangeReader& reader, ConstantsBorrower& borrower, Rebuilder& rebuilder,
-                       SpareTime& spare)
+                       Shelf& shelf, PieceStore& store, RangeReader& reader,
+                       ConstantsBorrower& borrower, Rebuilder& rebuilder, SpareTime& spare)
     : host_(host),
       mirror_(mirror),
       spare_(spare),
-      context_{host,
-               config,
-               mirror.catalog(),
-               guard,
-               shelf,
-               store,
-               reader,
-               borrower,
-               rebuilder,
-               spare,
-               proofs_,
-               [this](RangeKey range) { return trains_at_once(range); }},
+      context_{host,   config,   mirror.catalog(),
+               guard,  shelf,    store,
+               reader, borrower, rebuilder,
+               spare,  proofs_,  [this](RangeKey range) { return trains_at_once(range); }},
       handover_(host, mirror.catalog(), guard,
                 [this](RangeKey range) {
                   queue(range);

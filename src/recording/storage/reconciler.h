@@ -25,8 +25,8 @@ namespace trainline {
 class Reconciler {
  public:
   Reconciler(Host& host, const Config& config, CatalogMirror& mirror, CatalogGuard& guard,
-             Shelf& shelf, PieceStore& store, RangeReader& reader, ConstantsBorrower& borrower, Rebuilder& rebuilder,
-             SpareTime& spare);
+             Shelf& shelf, PieceStore& store, RangeReader& reader, ConstantsBorrower& borrower,
+             Rebuilder& rebuilder, SpareTime& spare);
 
   void on_command(const Command& command);
   void on_beat(const ControlBeat& beat) { proofs_.on_beat(beat); }

@@ -109,7 +109,8 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
              }),
       spare_(host, least_slice(config.network), [this] { return store_.unwritten_bytes() != 0; }),
       rebuilder_(host, mirror_.catalog(), reader_, config.hall.storage_memory_bytes / 2),
-      reconciler_(host, config, mirror_, guard_, shelf_, store_, reader_, borrower_, rebuilder_, spare_),
+      reconciler_(host, config, mirror_, guard_, shelf_, store_, reader_, borrower_, rebuilder_,
+                  spare_),
       server_(
           host, mirror_.catalog(), shelf_, rebuilder_, spare_,
           [this](RangeKey range) { reconciler_.suspect(range); },
@@ -118,11 +119,13 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
           host, reader_, rebuilder_, store_, [this](const PieceKey& key) { return may_store(key); },
           [this](const PieceKey& key) { on_stored(key); }) {
   receiver_.set_handler(
-      Role::builder, borrower_.handler({.wanted = [this](NodeId /*from*/, const PieceKey& key) { return wants(key); },
-                      .ended =
-                          [this](NodeId from, const PieceKey& key, std::optional<Piece> piece) {
-                            piece ? take(from, std::move(*piece)) : store_.withdraw(key);
-                          }}));
+      Role::builder,
+      borrower_.handler(
+          {.wanted = [this](NodeId /*from*/, const PieceKey& key) { return wants(key); },
+           .ended =
+               [this](NodeId from, const PieceKey& key, std::optional<Piece> piece) {
+                 piece ? take(from, std::move(*piece)) : store_.withdraw(key);
+               }}));
   receiver_.set_handler(Role::frontend, borrower_.handler({}));
   receiver_.set_handler(Role::client,
                         {.wanted =

@@ -27,7 +27,8 @@ void print(const Figures& it, bool every_share) {
   fmt::print(" | sent: front-ends {:.2f} builders {:.2f} storage {:.2f}", it.from_frontends,
              it.from_builders, it.from_storage);
   fmt::print(" | shares {:.2f} to {:.2f} | sealed {:.2f} W, gathered {:.2f} W | files {:.2f}\n",
-             std::ranges::min(it.shares), std::ranges::max(it.shares), it.sealed_w, it.gathered_w, it.files);
+             std::ranges::min(it.shares), std::ranges::max(it.shares), it.sealed_w, it.gathered_w,
+             it.files);
   if (every_share) fmt::print("shares: {:.2f}\n", fmt::join(it.shares, " "));
 }
 

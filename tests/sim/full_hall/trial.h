@@ -39,7 +39,7 @@ struct Trial {
   unsigned slowed_storage = 0;  // And these keep a third of their speed.
   // So often a second, a builder hears nothing from some storage node for a while, and parks.
   double silences_hz = 0;
-  unsigned faults_at = 64;      // The train at whose trigger the faults begin.
+  unsigned faults_at = 64;  // The train at whose trigger the faults begin.
 
   std::uint64_t seed = 1;
 };
@@ -59,10 +59,10 @@ struct Figures {
   double from_storage = 0;
   // By storage node that is left: its part of what builders sent, over its part of the speed.
   std::vector<double> shares;
-  double sealed_w = 0;  // After the last verdict.
+  double sealed_w = 0;    // After the last verdict.
   double gathered_w = 0;  // Likewise, until every module's files are HDF5.
-  double files = 0;     // For a module and range.
-  std::string failure;  // A broken promise, or what never ended.
+  double files = 0;       // For a module and range.
+  std::string failure;    // A broken promise, or what never ended.
 };
 
 Figures play(const Trial& trial, Trace trace);

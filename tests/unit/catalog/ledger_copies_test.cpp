@@ -38,7 +38,8 @@ TEST(LedgerCopies, StayWhereTheyAreWhenAHolderLeaves) {
 
 // Stored data relies on these very nodes.
 TEST(LedgerCopies, HaveHoldersThatNeverChange) {
-  EXPECT_THAT(ledger_holders(RunId{7}, {}, kAll, 6).members(), testing::ElementsAre(36, 56, 64, 65, 87, 108));
+  EXPECT_THAT(ledger_holders(RunId{7}, {}, kAll, 6).members(),
+              testing::ElementsAre(36, 56, 64, 65, 87, 108));
 }
 
 }  // namespace

@@ -392,8 +392,9 @@ bool Placer::has_room_to_gather_later(const Run& run, RangeKey range, StorageSet
                               static_cast<double>(trains_in(run, range));
   const unsigned share = run.settings.shape.modules / nodes.size() + 1;
   return (nodes & view_.full_storage()).empty() &&
-         std::ranges::all_of(rooms_of(config_, view_, nodes & view_.working_storage()),
-                             [&](const auto& room) { return room.second > kMostMoving * share * module_bytes; });
+         std::ranges::all_of(
+             rooms_of(config_, view_, nodes & view_.working_storage()),
+             [&](const auto& room) { return room.second > kMostMoving * share * module_bytes; });
 }
 
 // The constants in use lack them if an earlier release placed them, or room or nodes were short.
