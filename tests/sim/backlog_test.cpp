@@ -1,6 +1,5 @@
 // What a front-end sends when it wakes from a long pause at a high rate.
 
-#include <gtest/gtest-spi.h>
 
 #include <memory>
 #include <utility>
@@ -11,7 +10,6 @@
 namespace trainline::sim {
 namespace {
 
-// Known issue 2.108.
 TEST(Backlog, OfALongPauseAt2KilohertzCausesNoStormOfMessages) {
   World world{0, Trace::off};
   Plan plan = small_hall();
@@ -33,7 +31,7 @@ TEST(Backlog, OfALongPauseAt2KilohertzCausesNoStormOfMessages) {
   ASSERT_EQ(world.failure(), "");
   paused.heal();
   hall.wait(500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world.failure(), ""), "a storm of messages from frontend-0");
+  EXPECT_EQ(world.failure(), "");
 }
 
 }  // namespace

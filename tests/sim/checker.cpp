@@ -201,12 +201,18 @@ void Checker::check_parity(const Run& run, const Train& train) {
 
 // Whichever node computes them, and however often, constants follow from the dark run's verdicts.
 void Checker::on_constants(const RecordConstants& record) {
-  std::vector<Bytes> pieces;
+  std::map<TrainId, Bytes> by_train;
   for (const auto& [key, train] : trains_) {
-    if (key.run == record.run && train.verdict.present().contains(record.module) &&
-        pieces.size() < kMostDarkTrains) {
-      pieces.push_back(train.pieces.at(record.module));
+    for (const LedgerRow& row : train.rows) {
+      if (key.run != record.run || !row.present().contains(record.module)) continue;
+      const Bytes& block = train.pieces.at(record.module);
+      by_train[row.train] =
+          piece_of_train(block, read_piece_index(block.span(), block.size()).value(), row.offset);
     }
+  }
+  std::vector<Bytes> pieces;
+  for (const auto& [train, piece] : by_train) {
+    if (pieces.size() < kMostDarkTrains) pieces.push_back(piece);
   }
   const Shape& shape = catalog_.find(record.run)->settings.shape;
   if (digest_of(compute_constants(shape, pieces)) != record.constants.digest) {

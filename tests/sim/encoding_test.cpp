@@ -21,7 +21,7 @@ class Encoding : public Script {
   unsigned with_results(const trainline::Run& run) {
     unsigned count = 0;
     for (TrainId train = run.first; train <= run.last.value(); ++train) {
-      const std::optional<TrainResult>& result = verdict(run, train).result;
+      const std::optional<TrainResult>& result = row(run, train).result;
       count += result && result->is_measured() && result->missing.empty() ? 1 : 0;
     }
     return count;

@@ -102,7 +102,7 @@ TEST_P(FastTrains, SurviveAPauseOfAFrontend) {
   EXPECT_EQ(run.tally.complete, kTrains);
 }
 
-// In these, the buffers get so full that new fragments wait in the anteroom.
+// In these, the buffers get so full that new blocks wait in the front-ends.
 TEST_P(FastTrains, SurviveAPauseOfAllBuildersThatNearlyFillsTheBuffers) {
   Hall& hall = open_at_a_kilohertz();
   const auto& run = start(2500);
@@ -136,7 +136,7 @@ TEST_P(FastTrains, ThatWereShedUnaskedGetTheirReasonAndLeaveNothingBehind) {
   EXPECT_GT(run.tally.lost, 1500U);
   EXPECT_GT(run.tally.complete, 1500U);
   for (TrainId train = run.first; train <= run.last.value(); ++train) {
-    ASSERT_NE(verdict(run, train).reason, Reason::not_read_out);
+    ASSERT_NE(row(run, train).reason, Reason::not_read_out);
   }
   for (const NodeId node : all(Role::frontend)) {
     EXPECT_EQ(hall.status(node)["free_slots"], hall.status(node)["slots"]);

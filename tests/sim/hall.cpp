@@ -9,6 +9,8 @@
 
 #include "builder/builder.h"
 #include "catalog/exports.h"
+#include "config/block_length.h"
+#include "config/file_length.h"
 #include "control/control.h"
 #include "frontend/frontend.h"
 #include "frontend/readout/clocked_source.h"
@@ -40,6 +42,13 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
   const World& world_;
 };
 
+Plan with_blocks(Plan plan) {
+  HallConfig& hall = plan.config.hall;
+  if (hall.block_trains == 1 && !plan.travels_singly) hall.block_trains = block_trains_for(plan.config);
+  hall.trains_per_file = in_whole_blocks(hall.trains_per_file, hall.block_trains);
+  return plan;
+}
+
 }  // namespace
 
 Plan small_hall() {
@@ -53,7 +62,7 @@ Plan small_hall() {
 
 Hall::Hall(World& world, Plan chosen)
     : world(world),
-      plan(std::move(chosen)),
+      plan(with_blocks(std::move(chosen))),
       network(world, plan.network),
       log(world, network, plan.log),
       checker(world, config, disks) {

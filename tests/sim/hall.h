@@ -22,6 +22,8 @@ namespace trainline::sim {
 
 struct Plan {
   Config config;
+  // Unless `block_trains` is above 1. Otherwise the hall works that out, as a real one does.
+  bool travels_singly = false;
   Network::Options network;
   Log::Options log;
   Duration job_time = 2ms;

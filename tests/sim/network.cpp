@@ -239,7 +239,8 @@ void Network::pump(Socket& socket, Lane& lane) {
   } else {
     std::list<Packet> taken;
     taken.splice(taken.end(), lane.incoming, lane.incoming.begin());
-    const unsigned bytes = first.payload.empty() ? 64 : 2048;  // As with small frames.
+    // A real block's payload fills much of a turn.
+    const unsigned bytes = first.payload.empty() ? 64 : kBytesInATurn;
     deliver(socket, first);
     first.payload = first.landing = {};
     spare_packets_.splice(spare_packets_.begin(), taken);

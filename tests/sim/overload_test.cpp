@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "frontend/dispatch/routing.h"
+#include "frontend/readout/readout_group.h"
 #include "sim/script.h"
 
 namespace trainline::sim {
@@ -35,9 +36,11 @@ class Overload : public Script {
   }
 
   // Of the capacity, while the beam needs `percent` of it.
-  double share_saved(Role role, const Plan& plan, int percent) {
+  double share_saved(Role role, const Plan& plan, int percent, Duration lasting = 60s) {
     Hall& hall = open(plan);
     const Duration period = hall.config.detector.beat.period;
+    const auto trains_in = [period](Duration time) { return static_cast<unsigned>(time / period); };
+    const unsigned trains = trains_in(lasting);
 
     // A run without limits tells how many bytes a train puts through the busiest direction.
     std::map<NodeId, std::int64_t> sent;
@@ -50,26 +53,28 @@ class Overload : public Script {
       sent[to] += size;
       return true;
     };
-    const auto& trial = start(24);
+    const auto& trial = start(trains_in(2400ms));
     until([&] { return trial.all_decided(); });
     hall.network.tap = nullptr;
     rest();
     std::int64_t bytes = 0;
     for (const NodeId node : all(role)) bytes += std::max(sent[node], received[node]);
-    const Duration byte_time = period * percent / 100 * 24 * std::ssize(all(role)) / bytes;
+    const Duration byte_time = Duration(2400ms) * percent / 100 * std::ssize(all(role)) / bytes;
 
     for (const NodeId node : all(role)) hall.machine(node).byte_time = byte_time;
-    const auto& run = start(kTrains + 60);
-    until_trigger(run.first + kTrains);
+    const auto& run = start(trains + trains_in(6s));
+    until_trigger(run.first + trains);
     const Tally during = run.tally;
     for (const NodeId node : all(role)) hall.machine(node).byte_time = {};
     rest();
 
-    EXPECT_LT(run.tally.partial, kTrains * 0.02);
-    for (TrainId train = run.first + kTrains + 30; train <= *run.last; ++train) {
-      EXPECT_EQ(verdict(run, train).outcome, Outcome::complete) << "3 s after the overload";
+    EXPECT_LT(run.tally.partial, trains * 0.02);
+    unsigned spoiled = 0;
+    for (TrainId train = run.first + trains + trains_in(3s); train <= *run.last; ++train) {
+      spoiled += row(run, train).outcome != Outcome::complete ? 1 : 0;
     }
-    return static_cast<double>(during.complete) * percent / 100 / kTrains;
+    EXPECT_EQ(spoiled, 0U) << "3 s after the overload";
+    return static_cast<double>(during.complete) * percent / 100 / trains;
   }
 };
 
@@ -194,11 +199,90 @@ TEST_P(Overload, OfAllReadoutsShedsWholeTrains) {
   EXPECT_LT(run.tally.partial, kTrains * 0.02);
   unsigned blamed = 0;
   for (TrainId train = run.first; train <= *run.last; ++train) {
-    blamed += verdict(run, train).reason == Reason::overload;
+    blamed += row(run, train).reason == Reason::overload;
   }
   EXPECT_GE(blamed, run.tally.lost * 0.95);
 }
 
+// Its parameter is the seed, and also picks the load.
+class OverloadOfBlocks : public Overload {
+ protected:
+  // A block is as large as a train of the other tests.
+  static Plan fast_model() {
+    Plan plan = model();
+    plan.config.detector.shape.frames = 2;
+    plan.config.detector.beat.period = 4ms;
+    plan.config.hall.builders = 4;
+    plan.config.hall.trains_per_file = 1024;
+    plan.config.hall.builder_memory_bytes *= 2;
+    return plan;
+  }
+  static int percent() { return std::array{130, 200, 400}.at(GetParam() % 3); }
+
+  void overload(Role role) {
+    const double share = share_saved(role, fast_model(), percent(), 20s);
+    fmt::print("saved {:.0f}% of capacity at {}%\n", 100 * share, percent());
+    EXPECT_GE(share, 0.8);
+  }
+};
+
+TEST_P(OverloadOfBlocks, OnFrontendPortsShedsWholeTrains) { overload(Role::frontend); }
+TEST_P(OverloadOfBlocks, OnBuilderPortsShedsWholeTrains) { overload(Role::builder); }
+TEST_P(OverloadOfBlocks, OnStoragePortsShedsWholeTrains) { overload(Role::storage); }
+
+TEST_P(OverloadOfBlocks, OnOneFrontendsPortCostsOnlyWhatItCannotCarry) {
+  constexpr unsigned kMany = 4000;
+  const PureNoise noise;
+  Hall& hall = open(fast_model());
+  const DetectorConfig& detector = hall.config.detector;
+  ASSERT_EQ(hall.config.hall.block_trains, 8U);
+  const double need = percent() / 100.0;
+  hall.machine(frontend_node(GetParam() % 2)).byte_time =
+      from_seconds(need * to_seconds(detector.beat.period) / detector.shape.fragment_bytes());
+  const auto& run = start(kMany);
+  until([&] { return run.all_decided(); });
+  EXPECT_GE(run.tally.complete, kMany / need * 0.8);
+  EXPECT_EQ(run.tally.lost, 0U);
+  EXPECT_EQ(run.tally.partial, run.missing_by_module[GetParam() % 2]);
+}
+
+TEST_P(OverloadOfBlocks, OnAllReadoutsShedsWholeTrains) {
+  constexpr unsigned kMany = 5000;
+  Hall& hall = open(fast_model());
+  const DetectorConfig& detector = hall.config.detector;
+  for (const NodeId node : all(Role::frontend)) {
+    hall.machine(node).readout_delay = ReadoutGroup(detector).time() * percent() / 100;
+  }
+  const auto& run = start(kMany);
+  until([&] { return run.all_decided(); });
+  fmt::print("{} complete, {} partial\n", run.tally.complete, run.tally.partial);
+  EXPECT_GE(run.tally.complete, kMany * 80 / percent());
+  EXPECT_GT(run.tally.lost, 0U);
+  EXPECT_LT(run.tally.partial, kMany * 0.02);
+}
+
+// The front-ends' buffers are full when the builders return.
+TEST_P(OverloadOfBlocks, ThatHaveWaitedForBuildersCostsNoLaterTrain) {
+  Plan plan = fast_model();
+  plan.config.hall.builder_memory_bytes = Config().hall.builder_memory_bytes;
+  plan.config.hall.storage_memory_bytes = Config().hall.storage_memory_bytes;
+  plan.byte_time = plan.config.detector.beat.period / 2 / plan.config.detector.shape.train_bytes();
+  const PureNoise noise;
+  Hall& hall = open(plan);
+  const auto& run = start(2000);
+  until_trigger(run.first + 100);
+  const Fault outage = on_all(hall, Role::builder, crash);
+  hall.wait(3s);
+  outage.heal();
+  const TrainId returned = hall.config.detector.beat.train_at(world.wall());
+  until([&] { return run.all_decided(); });
+  EXPECT_GT(run.tally.lost, 0U);
+  for (TrainId train = returned; train <= *run.last; ++train) {
+    ASSERT_EQ(row(run, train).outcome, Outcome::complete) << train - returned;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, OverloadOfBlocks, testing::Values(0, 1, 2));
 INSTANTIATE_TEST_SUITE_P(Sim, Overload, kScriptSeeds);
 INSTANTIATE_TEST_SUITE_P(Sim, HeavyOverload, testing::Values(0, 1));
 

@@ -19,16 +19,20 @@ void Process::run(std::unique_ptr<Node> node) {
 }
 
 void Process::tick_within(Duration wait) {
-  wait = std::max(wait, machine_.busy_until - world_.now());
   if (real_time() + wait >= tick_at_) return;
   tick_at_ = real_time() + wait;
   awake_.read(real_time());
   awake_.set_alarm(tick_at_);
-  after(wait + world_.random.between(10us, 200us), [this, plan = ++ticks_planned_] {
+  const auto tick = [this, plan = ++ticks_planned_] {
     if (plan != ticks_planned_) return;
     if (const Duration late = real_time() - tick_at_; late > 10ms) cpu_use_.paused += late;
     tick_at_ = Instant::max();
     tick_within(node_->on_tick());
+  };
+  // As in a real loop, it waits for the work that has come before it.
+  after(wait + world_.random.between(10us, 200us), [this, tick] {
+    const Duration busy = machine_.busy_until - world_.now();
+    busy > 0ns ? after(busy, tick) : tick();
   });
 }
 

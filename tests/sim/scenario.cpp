@@ -65,6 +65,7 @@ Plan draw_plan(Random& random, Weather weather, Travel travel) {
     config.network.port_queue_bytes = 256 << 10;
   }
   if (travel == Travel::in_blocks) draw_blocks(random, config);
+  plan.travels_singly = true;  // Unless blocks were drawn.
 
   plan.network.latency = random.pick<Duration>({100us, 500us, 2ms});
   plan.network.link_timeout = random.pick<Duration>({1s, 3s, 10s});

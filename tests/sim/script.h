@@ -49,24 +49,29 @@ class Script : public testing::TestWithParam<int> {
     return hall_->await(hall_->client().read_back(run.id), kLimit).value_or(false);
   }
 
+  // It may be of a whole block.
   const Verdict& verdict(const trainline::Run& run, TrainId train) {
-    return hall_->checker.trains().at({run.id, train}).verdict;
+    return deciding(run, train).verdict;
+  }
+  const LedgerRow& row(const trainline::Run& run, TrainId train) {
+    return *deciding(run, train).row(train);
+  }
+  // From the train's trigger to its verdict.
+  Duration wait_of(const trainline::Run& run, TrainId train) {
+    return deciding(run, train).committed - run.settings.beat.trigger_of(train);
   }
   // The modules that each train of the run has.
   std::vector<ModuleSet> modules_of(const trainline::Run& run) {
     std::vector<ModuleSet> present;
     for (TrainId train = run.first; train <= run.last.value(); ++train) {
-      present.push_back(verdict(run, train).present());
+      present.push_back(row(run, train).present());
     }
     return present;
   }
-  // From the train's trigger to its verdict, for the slowest train.
   Duration longest_wait(const trainline::Run& run) {
     Duration longest{};
     for (TrainId train = run.first; train <= run.last.value(); ++train) {
-      const Duration waited = hall_->checker.trains().at({run.id, train}).committed -
-                              run.settings.beat.trigger_of(train);
-      longest = std::max(longest, waited);
+      longest = std::max(longest, wait_of(run, train));
     }
     return longest;
   }
@@ -91,6 +96,12 @@ class Script : public testing::TestWithParam<int> {
               std::getenv("TRAINLINE_TRACE") != nullptr ? Trace::messages : Trace::off};
 
  private:
+  const Checker::Train& deciding(const trainline::Run& run, TrainId train) {
+    const Checker::Train* found = hall_->checker.deciding({run.id, train});
+    if (found == nullptr) throw std::runtime_error("the train has no verdict");
+    return *found;
+  }
+
   std::optional<Hall> hall_;
 };
 

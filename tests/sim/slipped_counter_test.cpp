@@ -31,8 +31,8 @@ TEST_P(SlippedCounter, IsNotGoodInTheTrainThatOnlyItReachedBeforeAStop) {
   const TrainId last{detector->modules[0].counter - 1};
   detector->stop_and_start(world.random.between(500ms, 3s), false);
   until([&] { return run.has_verdict(last); });
-  EXPECT_EQ(verdict(run, last).present(), ModuleSet::only(0));
-  EXPECT_TRUE(verdict(run, last).good().empty());
+  EXPECT_EQ(row(run, last).present(), ModuleSet::only(0));
+  EXPECT_TRUE(row(run, last).good().empty());
 
   const std::uint64_t so_far = run.tally.complete;
   until([&] { return run.tally.complete >= so_far + 10; });

@@ -43,6 +43,7 @@ Plan draw_plan(Random& random, Story story, Travel travel) {
   plan.config.hall.trains_per_file = random.pick({8U, 256U});
   plan.network.encode = random.percent(10);
   if (travel == Travel::in_blocks) draw_blocks(random, plan.config);
+  plan.travels_singly = travel == Travel::in_blocks || detector.beat.period >= 20ms;
   return plan;
 }
 

@@ -146,7 +146,7 @@ TEST_P(TrueReasons, TrainsThatABuilderDeclinesForNotKnowingTheRunAreNotCalledOve
     EXPECT_GT(run.tally.lost, 0U);
     // These were waiting in the buffers while the builder still declined.
     for (TrainId train = run.first; train < run.first + 20; ++train) {
-      EXPECT_NE(verdict(run, train).reason, Reason::overload);
+      EXPECT_NE(row(run, train).reason, Reason::overload);
     }
     hall.wait(3s);
   }

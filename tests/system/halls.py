@@ -34,9 +34,8 @@ PROFILES = {
 }
 PROFILES |= {f"{name}-udp": replace(it, emulated=True) for name, it in PROFILES.items()}
 PROFILES |= {f"{name}-tcp": replace(it, shares_memory=False) for name, it in PROFILES.items()}
-# One-image trains, of which a short fault opens thousands.
+# One-image trains, which travel in blocks of 64.
 PROFILES["khz"] = Profile(HallSpec(Shape(4, 1, 32, 64), 4, 4, rate_hz=2000), False)
-PROFILES["blocks"] = Profile(replace(PROFILES["khz"].spec, block_trains=64), False)
 
 
 class Rig:

@@ -9,7 +9,7 @@ set_property(DIRECTORY PROPERTY LABELS untimed) # See scripts/common.sh.
 set(counted
     builder/admission builder/attempt_claims builder/attempt_intake
     builder/attempt builder/builder builder/open_attempts control/hall_view
-    control/runs/storage_word delivery/delivery delivery/storage_timer frontend/dispatch/anteroom
+    control/runs/storage_word delivery/delivery delivery/storage_timer
     frontend/dispatch/dispatcher frontend/dispatch/fragment_buffer frontend/dispatch/fragment_index
     frontend/dispatch/block_cutter frontend/dispatch/quote_board frontend/frontend
     protocol/mirror/verdict_queue protocol/transfer/piece_receiver protocol/transfer/piece_sender

@@ -35,6 +35,7 @@ Plan fast_hall(Duration period) {
   plan.config.detector.shape.frames = 1;
   plan.config.hall.builders = 2;
   plan.config.hall.trains_per_file = 256;
+  plan.config.network.port_queue_bytes = Config().network.port_queue_bytes / kByteStandsFor;
   return plan;
 }
 

@@ -24,6 +24,9 @@ class BlockCounter {
   std::vector<std::uint64_t> blocks_;  // By machine.
 };
 
+// A train of `fast_hall` is so much smaller than one of 32 x 64 pixels.
+inline constexpr unsigned kByteStandsFor = 40;
+
 // One-image trains, and two builders.
 Plan fast_hall(Duration period);
 

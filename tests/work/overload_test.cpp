@@ -14,17 +14,20 @@ namespace trainline::sim {
 namespace {
 
 constexpr unsigned kRate = 2000;
-// At each end. It stands for the encoding, the system calls and the pixels, which are not counted.
+// At each end. They stand for the system calls and the pixels, which are not counted.
 constexpr double kBlocksForAMessage = 500;
+constexpr double kBlocksForAByte = 10;
 
 class SlowProcessors : public Script {
  protected:
   // Each node with one of these roles gets `factor` times the work a second that the beam needs.
   void limit(Hall& hall, const BlockCounter& blocks, const std::vector<Role>& roles,
              double factor) {
-    hall.network.holds_up = [this](NodeId from, NodeId to, const Message& /*message*/) {
-      ++messages_[from];
-      ++messages_[to];
+    hall.network.holds_up = [this](NodeId from, NodeId to, const Message& message) {
+      double bytes = 0;
+      if (const auto* pull = std::get_if<Pull>(&message)) bytes = pull->size;
+      if (const auto* pull = std::get_if<PiecePull>(&message)) bytes = pull->size;
+      for (const NodeId end : {from, to}) uncounted_[end] += kBlocksForAMessage + kBlocksForAByte * byte_stands_for * bytes;
       return 0ns;
     };
     hall.wait(1500ms);
@@ -36,7 +39,7 @@ class SlowProcessors : public Script {
   }
 
   // With twice the train rate that these nodes can carry.
-  void overload(Role role, bool is_known_to_miss) {
+  void overload(Role role) {
     Hall& hall = open(fast_hall(Duration(1s) / kRate));
     const auto& run = start(22 * kRate);
     until_trigger(run.first + kRate);
@@ -54,18 +57,12 @@ class SlowProcessors : public Script {
 
     fmt::print("saved {:.0f}% of capacity; {} partial, {} lost\n", 100 * share, run.tally.partial,
                run.tally.lost);
-    if (is_known_to_miss) {
-      EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 0.8), "share");
-      EXPECT_GE(share, 0.6) << "it has got worse";
-    } else {
-      EXPECT_GE(share, 0.8);
-    }
+    EXPECT_GE(share, 0.8);
     EXPECT_LT(share, 1.2) << "the processors were not the limit";
     EXPECT_LT(run.tally.partial, 13 * kRate / 50);
     for (TrainId train = normal; train <= *run.last; ++train) {
-      ASSERT_EQ(verdict(run, train).outcome, Outcome::complete);
-      const WallTime saved = hall.checker.trains().at({run.id, train}).committed;
-      ASSERT_LT(saved - hall.config.detector.beat.trigger_of(train), 500ms);
+      ASSERT_EQ(row(run, train).outcome, Outcome::complete);
+      ASSERT_LT(wait_of(run, train), 500ms);
     }
   }
 
@@ -104,6 +101,8 @@ class SlowProcessors : public Script {
     }
   }
 
+  double byte_stands_for = kByteStandsFor;
+
  private:
   struct Processor {
     NodeId node;
@@ -112,14 +111,14 @@ class SlowProcessors : public Script {
   };
 
   double work_of(const BlockCounter& blocks, NodeId node) {
-    return blocks.of(node) + kBlocksForAMessage * messages_[node];
+    return blocks.of(node) + uncounted_[node];
   }
 
   std::vector<Processor> processors_;
-  std::map<NodeId, double> messages_;
+  std::map<NodeId, double> uncounted_;
 };
 
-TEST_P(SlowProcessors, OfBuildersShedWholeTrains) { overload(Role::builder, false); }
+TEST_P(SlowProcessors, OfBuildersShedWholeTrains) { overload(Role::builder); }
 // Storage then pulls only a few trains each time that the builder's loop comes round.
 TEST_P(SlowProcessors, OfABuilderWithAmpleMemoryFinishWhatTheyTakeIn) {
   constexpr unsigned kSlowRate = 600;
@@ -127,6 +126,8 @@ TEST_P(SlowProcessors, OfABuilderWithAmpleMemoryFinishWhatTheyTakeIn) {
   Plan plan = fast_hall(Duration(1s) / kSlowRate);
   plan.config.detector.shape = {.modules = 6, .frames = 1, .rows = 32, .cols = 64};
   plan.config.hall.builders = 1;
+  plan.config.network = {};
+  byte_stands_for = 1;
   Hall& hall = open(plan);
   const auto& run = start(9 * kSlowRate);
   until_trigger(run.first + kSlowRate / 2);
@@ -140,9 +141,8 @@ TEST_P(SlowProcessors, OfABuilderWithAmpleMemoryFinishWhatTheyTakeIn) {
   EXPECT_THAT(warnings(Role::builder), testing::HasSubstr("its processor is too slow"));
 }
 
-TEST_P(SlowProcessors, OfStorageNodesStoreWhatTheyCan) { overload(Role::storage, false); }
-// Known issue 2.38.
-TEST_P(SlowProcessors, OfFrontendsShedWholeTrains) { overload(Role::frontend, true); }
+TEST_P(SlowProcessors, OfStorageNodesStoreWhatTheyCan) { overload(Role::storage); }
+TEST_P(SlowProcessors, OfFrontendsShedWholeTrains) { overload(Role::frontend); }
 
 // The second copies of a stall already take two to three times the usual work.
 TEST_P(SlowProcessors, TakeNewTrainsWhileALongStallOfStorageIsMadeUpFor) {

@@ -46,7 +46,6 @@ def make_parser(prog: str, description: str, faults: list[str]) -> argparse.Argu
     add("--storage", type=int, default=8, help="nodes")
     add("--control", type=int, default=3, help="nodes")
     add("--trains-per-file", type=int, default=256, help="of each module")
-    add("--block-trains", type=int, default=1, help="the most that travel together")
     add("--survive", type=int, default=1, help="how many storage nodes may be lost")
     add("--builder-memory-gb", type=float, default=16, help="the most that one builder reserves")
     add("--source", choices=["synthetic", "replay"], default="synthetic", help="of frames")
@@ -114,7 +113,6 @@ def _run(options: argparse.Namespace, folder: Path, measure: Measure) -> Figures
             "survive.of": "node",
         },
         bright=options.bright,
-        block_trains=options.block_trains,
     )
     work = Workload(
         spec,

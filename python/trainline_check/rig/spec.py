@@ -26,7 +26,6 @@ class HallSpec:
     detector_keys: Mapping[str, object] = field(default_factory=dict)  # More keys for [detector].
     states_keys: bool = True  # Fill in the keys that a real detector has no default for.
     fixed_buffer: bool = False  # The buffer holds `buffer_s` of raw frames, and never grows.
-    block_trains: int = 1  # The most that travel together.
 
     def nodes(self, *roles: str) -> list[str]:
         """The data-path and control nodes, or those with these roles."""
@@ -46,7 +45,6 @@ class HallSpec:
             "storage": self.storage,
             "control": self.control,
             "trains_per_file": self.trains_per_file,
-            **({"block_trains": self.block_trains} if self.block_trains > 1 else {}),
             **self.hall_keys,
         }
         detector: dict[str, object] = {

@@ -31,6 +31,8 @@ class Bytes {
   [[nodiscard]] std::byte* data() const { return data_.get(); }
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] bool empty() const { return size_ == 0; }
+  // Something else holds its buffer too.
+  [[nodiscard]] bool is_shared() const { return data_.use_count() > 1; }
   [[nodiscard]] std::span<std::byte> span() const { return {data(), size_}; }
   [[nodiscard]] std::string_view text() const {
     return {reinterpret_cast<const char*>(data()), size_};

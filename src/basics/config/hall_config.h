@@ -24,9 +24,7 @@ struct HallConfig {
   std::uint64_t builder_memory_bytes = 16'000'000'000;
   std::uint64_t storage_memory_bytes = 2'000'000'000;  // For pieces on their way to disk.
   unsigned trains_per_file = 256;
-  // RunSettings::block_trains. Blocks save most of the CPU of small trains at kilohertz rates. They
-  // are off by default until they have met all fault tests (journal/blocks.md).
-  unsigned block_trains = 1;
+  unsigned block_trains = 1;  // It has no key, and follows from the rest (block_length.h).
   std::uint64_t device_history_bytes = 2'000'000'000;  // On each device server.
   std::string id;  // Any text that tells this hall from others. See fingerprint.h.
   // What a storage node leaves free on its disk. If unset, launch/spare_room.h works it out.

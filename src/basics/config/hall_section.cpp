@@ -70,7 +70,6 @@ void read_hall(Section& section, const fs::path& folder, HallConfig& hall) {
   hall.id = section.text("id").value_or("");
   read_bytes(section, "keep_free_gb", hall.keep_free_bytes, kGiga, 0, 1e6);
   section.read("trains_per_file", hall.trains_per_file, 1, kMostTrainsPerFile);
-  section.read("block_trains", hall.block_trains, 1, kMostBlockTrains);
   section.refuse_unread();
 
   const auto need = [&](std::string_view key, unsigned count, unsigned least) {

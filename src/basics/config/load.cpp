@@ -7,6 +7,7 @@
 #include <fstream>
 #include <iterator>
 
+#include "config/block_length.h"
 #include "config/detector_section.h"
 #include "config/file_length.h"
 #include "config/folders.h"
@@ -27,7 +28,7 @@ namespace fs = std::filesystem;
 
 constexpr unsigned kMaxDevices = 1'000'000;
 
-// With two storage nodes left, parity is as large as the train.
+// With two storage nodes left, parity is as large as the train. Blocks are made to fit.
 void check_memory(const Section& hall, const Config& config) {
   const Shape& shape = config.detector.shape;
   const auto need = [&](std::string_view key, std::uint64_t has, std::uint64_t bytes,
@@ -41,12 +42,10 @@ void check_memory(const Section& hall, const Config& config) {
   const unsigned parity = protection.aim.parity_rows(
       shape.modules,
       protection.domains(protection.aim.of, StorageSet::first(config.hall.storage)).size());
-  const unsigned trains = config.hall.block_trains;
-  const std::uint64_t fragment = shape.fragment_bytes() * trains;
+  const std::uint64_t fragment = shape.fragment_bytes();
   need("builder_memory_gb", config.hall.builder_memory_bytes, fragment * (shape.modules + parity),
-       trains == 1 ? "one train with its parity" : "one block of trains with its parity");
-  need("storage_memory_gb", config.hall.storage_memory_bytes, fragment,
-       trains == 1 ? "one fragment" : "one module's block of trains");
+       "one train with its parity");
+  need("storage_memory_gb", config.hall.storage_memory_bytes, fragment, "one fragment");
 }
 
 DeviceGroup read_device_group(Section& section) {
@@ -115,6 +114,7 @@ Config load_config_text(const fs::path& file, const fs::path& text_file) {
 
   read_hall(hall, folder, config.hall);
   read_detector(detector, folder, config.detector);
+  config.hall.block_trains = block_trains_for(config);
   config.hall.trains_per_file =
       document.at_path("hall.trains_per_file")
           ? in_whole_blocks(config.hall.trains_per_file, config.hall.block_trains)

@@ -44,7 +44,7 @@ bool Outbox::push(Frame frame) {
   }
   Segment& segment = segments_.back();
   segment.heads.append(reinterpret_cast<const char*>(&prefix), sizeof prefix).append(message);
-  segment.spliced = frame.checked && payload.size() >= Splicer::kWorthFrom;
+  segment.may_be_spliced = frame.checked && payload.size() >= Splicer::kWorthFrom;
   segment.payload = std::move(payload);
   return true;
 }
@@ -53,7 +53,7 @@ std::error_code Outbox::write_some(int socket) {
   for (std::size_t total = 0; !empty() && total < kBytesPerWrite;) {
     const Segment& first = segments_.front();
     const ssize_t sent =
-        first.spliced && written_ >= first.heads.size()
+        first.is_spliced() && written_ >= first.heads.size()
             ? Splicer::of_this_thread().send(
                   socket, first.payload.span().subspan(written_ - first.heads.size()),
                   segments_.size() > 1)
@@ -81,7 +81,7 @@ ssize_t Outbox::copy_some(int socket) {
   for (Segment& segment : segments_) {
     if (room == 0 || spans.size() + 2 > kSpansPerWrite) break;
     add(std::as_writable_bytes(std::span(segment.heads)));
-    if (segment.spliced) {
+    if (segment.is_spliced()) {
       flags |= MSG_MORE;
       break;
     }

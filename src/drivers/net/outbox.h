@@ -45,7 +45,9 @@ class Outbox {
   struct Segment {
     std::string heads;
     Bytes payload;
-    bool spliced = false;
+    bool may_be_spliced = false;
+    // Memory that nothing else holds is reused as soon as it is written, while it is still queued.
+    [[nodiscard]] bool is_spliced() const { return may_be_spliced && payload.is_shared(); }
     [[nodiscard]] std::size_t size() const { return heads.size() + payload.size(); }
   };
   ssize_t copy_some(int socket);

@@ -12,7 +12,6 @@
 #include "frontend/readout/frame_intake.h"
 #include "processing/module/module_encoder.h"
 #include "processing/piece.h"
-#include "protocol/schedule_times.h"
 
 namespace trainline {
 namespace {
@@ -39,8 +38,9 @@ bool has_host_nearly_to_itself(const Config& config, NodeId self) {
 // The most urgent come first.
 std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
   const Shape& shape = config.detector.shape;
-  const std::size_t largest = max_piece_bytes(shape);
-  const std::size_t usual = shape.fragment_bytes() * 15 / 32;  // Corrected frames, and a margin.
+  const std::size_t block = config.hall.block_trains;
+  const std::size_t largest = max_piece_bytes(shape, block);
+  const std::size_t usual = block * shape.fragment_bytes() * 15 / 32;  // Corrected, with a margin.
   // Bright frames fill a piece, but nodes that share a host cannot all afford to be ready for them.
   const bool is_alone = has_host_nearly_to_itself(config, self);
   const std::size_t ready = is_alone ? largest : usual;
@@ -67,11 +67,10 @@ std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
                           .redundancy = config.hall.redundancy,
                           .protection = roster_of(config).protection};
     const std::size_t rows = parity_rows(run, StorageSet::first(run.storage));
-    const std::size_t bunch = ScheduleTimes(config).bunch;
     const std::size_t affordable =
         config.hall.builder_memory_bytes / ((shape.modules + rows) * largest);
     const std::size_t trains =
-        std::min(affordable, std::max(bunch, has_own_host ? kTrainsOnOwnHost : 1));
+        std::min(affordable, has_own_host ? kTrainsOnOwnHost : 1);
     for (std::size_t train = 0; train < trains; ++train) {
       all.push_back({shape.modules, largest, ready});
       all.push_back({rows, largest, ready});
@@ -80,7 +79,7 @@ std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
     const std::size_t affordable = config.hall.storage_memory_bytes / largest;
     // A buffer's time of the beam is the most that front-ends could send at once.
     const std::size_t needed =
-        has_own_host ? std::max(kPiecesOnSharedHost, config.detector.slots() * shape.modules)
+        has_own_host ? std::max(kPiecesOnSharedHost, config.detector.slots() / block * shape.modules)
                      : kPiecesOnSharedHost;
     all.push_back({std::min(needed, affordable), largest, ready, Bytes::Use::direct_io});
   }

@@ -36,7 +36,10 @@ void Admission::note_offer(const Run& run, TrainKey block) {
   protection_ = mirror_.catalog().protection_of(run.settings);
 }
 
-void Admission::on_tick(Duration wait) { brake_.on_tick(attempts_.load().storing, wait); }
+void Admission::on_tick(Duration wait) {
+  const OpenAttempts::Load load = attempts_.load();
+  brake_.on_tick(load.storing, load.backlog, wait);
+}
 
 Quote Admission::quote() {
   const OpenAttempts::Load load = attempts_.load();

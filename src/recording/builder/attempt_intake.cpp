@@ -1,5 +1,7 @@
 #include "builder/attempt.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <array>
 #include <utility>
@@ -97,6 +99,8 @@ void Attempt::on_data(unsigned module, const FragmentData& data, const Bytes& pa
       shortlist_ ? on_wanted_bytes(module) : on_last_bytes(module);
       break;
     case IncomingFragment::Progress::damaged:
+      context_.delivery.log.note_incident(
+          train_, fmt::format("asked again for module {}, which came damaged", module));
       ask_again(module);
       break;
     case IncomingFragment::Progress::unfit:

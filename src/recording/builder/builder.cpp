@@ -17,6 +17,7 @@ constexpr Duration kTick = 20ms;
 constexpr Duration kStalledAfter = 3s;
 constexpr unsigned kStalledAfterTrains = 3;
 constexpr Duration kStalledFor = 10s;
+constexpr std::size_t kOfferWindow = 512;  // The pieces on offer to one storage node.
 constexpr Duration kMostEarly = 5s;  // A clock that gives IDs from further ahead is wrong.
 
 // A front-end that cannot hear this builder goes on sending these, and serves no pull.
@@ -24,13 +25,6 @@ bool is_unprompted(const Message& message) {
   const auto* offer = std::get_if<Offer>(&message);
   return offer != nullptr ? offer->kind != Offer::Kind::answer
                           : std::holds_alternative<Assign>(message);
-}
-
-// A storage node's pieces of two bunches.
-std::size_t offer_window(const Config& config) {
-  constexpr std::size_t kLeast = 512;
-  const std::size_t pieces = config.detector.shape.modules / config.hall.storage + 1;
-  return std::max(kLeast, 2 * ScheduleTimes(config).bunch * pieces);
 }
 
 Claim stored_claim(TrainKey train, const Verdict& verdict, unsigned module) {
@@ -103,7 +97,7 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
           [this](NodeId node, const PieceKey& key, bool accepted) {
             on_transfer_ended(node.index, key, accepted);
           },
-          offer_window(config)),
+          kOfferWindow),
       meter_(host, config),
       timer_(host, sender_, meter_, ScheduleTimes(config).lease),
       storage_(host, config, mirror_.catalog()),
@@ -388,7 +382,15 @@ void Builder::receive(unsigned module, const Offer& offer) {
   }
   // The front-end has let this builder's claim lapse.
   if (offer.kind != Offer::Kind::answer) attempts_.change(offer.train)->claim_again();
+  const auto is_overloaded = [&] {
+    const auto open = attempts_.all().find(offer.train);
+    return open != attempts_.all().end() && open->second.attempt.most_are_pressed();
+  };
+  const bool was_overloaded = is_overloaded();
   update(offer.train, [&](Attempt& attempt) { attempt.on_offer(module, offer); });
+  // A block is not shed for a few gaps, and may be stored before its next claim. Unless they hear
+  // of the overload, the front-ends would go on skipping different trains.
+  if (offer.train.count != 0 && !was_overloaded && is_overloaded()) send_claims(offer.train);
 }
 
 void Builder::begin_attempt(const Run& run, TrainKey train, bool is_copy) {
@@ -458,7 +460,7 @@ void Builder::on_command(const Command& command) {
     const TrainKey train{decide->run, decide->verdict.train};
     if (decide->verdict.saved()) progress_.note(train, host_.now());
     frontends_.on_saved(decide->verdict.train_key(decide->run), decide->verdict.present());
-    for (const TrainKey closed : closed_by(*decide, attempts_.all().ordered(), mirror_.catalog())) {
+    for (const TrainKey closed : closed_by(*decide, attempts_.all(), mirror_.catalog())) {
       drop(closed);
     }
     verdicts_.remove_closed(*decide);
@@ -504,7 +506,7 @@ void Builder::follow_tuning() {
 
 void Builder::drop_closed(CatalogChange change) {
   verdicts_.remove_closed(change);
-  for (const TrainKey train : closed_among(attempts_.all().ordered(), mirror_.catalog(), change))
+  for (const TrainKey train : closed_among(attempts_.all(), mirror_.catalog(), change))
     drop(train);
 }
 

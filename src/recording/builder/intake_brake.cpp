@@ -20,7 +20,7 @@ constexpr double kNotRefilled = 0.25;
 
 }  // namespace
 
-void IntakeBrake::on_tick(std::size_t storing, Duration wait) {
+void IntakeBrake::on_tick(std::size_t storing, double backlog, Duration wait) {
   const Instant now = host_.now();
   const bool is_late = now - kPrompt > std::exchange(tick_due_, now + wait);
   const Duration round = now - std::exchange(ticked_, now);
@@ -29,7 +29,7 @@ void IntakeBrake::on_tick(std::size_t storing, Duration wait) {
   is_saturated_ = busy_ > (is_saturated_ ? kRelieved : kSaturated);
   const auto line = static_cast<double>(storing);
   tolerated_ = is_on() ? std::min(tolerated_, line) : line;
-  if (ahead(storing) == 0) return;
+  if (!is_on() || (ahead(storing) == 0 && backlog <= harmless())) return;
   if (now - std::exchange(held_at_, now) > times_.lease) held_since_ = now;
 }
 
@@ -40,9 +40,10 @@ void IntakeBrake::note_stored() {
 
 double IntakeBrake::ahead(std::size_t storing) const {
   if (!is_on()) return 0;
-  const double harmless = std::max(kHarmlessLine / block_trains_, kShortestLine);
-  return std::max(0.0, static_cast<double>(storing) - std::max(tolerated_, harmless));
+  return std::max(0.0, static_cast<double>(storing) - std::max(tolerated_, harmless()));
 }
+
+double IntakeBrake::harmless() const { return std::max(kHarmlessLine / block_trains_, kShortestLine); }
 
 bool IntakeBrake::is_on() const { return is_saturated_ && host_.now() - stored_at_ < times_.lease; }
 

@@ -18,8 +18,8 @@ class IntakeBrake {
  public:
   IntakeBrake(Host& host, const ScheduleTimes& times) : host_(host), times_(times) {}
 
-  // `storing` trains have been taken in and are not stored. The next tick is due after `wait`.
-  void on_tick(std::size_t storing, Duration wait);
+  // `storing` trains have been taken in and are not stored, and `backlog` are ready to be pulled. The next tick is due after `wait`.
+  void on_tick(std::size_t storing, double backlog, Duration wait);
   // No tick is due for now.
   void on_rest() { tick_due_ = Instant::max(); }
   // Attempts have up to so many trains.
@@ -28,13 +28,14 @@ class IntakeBrake {
 
   // How many of them go before a new train.
   [[nodiscard]] double ahead(std::size_t storing) const;
-  // It has lately held trains back.
+  // Trains have lately queued for the loop.
   [[nodiscard]] bool is_holding() const { return host_.now() - held_at_ < times_.lease; }
   // It has been doing that for a while.
   [[nodiscard]] bool is_in_use() const;
 
  private:
   [[nodiscard]] bool is_on() const;
+  [[nodiscard]] double harmless() const;
 
   Host& host_;
   double block_trains_ = 1;

@@ -40,44 +40,27 @@ void set_member(auto& set, const auto& key, bool was_in, bool is_in) {
 }  // namespace
 
 OpenAttempts::OpenAttempts(const Config& config)
-    : times_(config),
-      keep_(config.detector.buffer),
-      step_(config.detector.beat.step),
-      stretches_(step_) {}
+    :       keep_(config.detector.buffer),
+      step_(config.detector.beat.step) {}
 
 Attempt& OpenAttempts::add(TrainKey train, Attempt attempt, std::uint64_t memory) {
   all_.try_emplace(train, Open{std::move(attempt), memory});
-  count_trains(train, 1);
+  trains_ += std::max(train.count, 1U);
   make_due(train);
   return *change(train);
 }
 
 void OpenAttempts::erase(TrainKey train) {
   list(train, all_.at(train), {});
-  untold_.erase(train);
   timeouts_.cancel(train);
   claims_.cancel(train);
-  count_trains(train, -1);
+  trains_ -= std::max(train.count, 1U);
   all_.erase(train);
-}
-
-void OpenAttempts::count_trains(TrainKey block, int sign) {
-  for (std::uint32_t offset = 0; offset < std::max(block.count, 1U); ++offset) {
-    const TrainKey train{block.run, block.train + offset * step_};
-    const int* before = stretches_.find(train);
-    if (const int count = (before == nullptr ? 0 : *before) + sign; count == 0) {
-      stretches_.erase(train);
-    } else {
-      stretches_.set(train, count);
-    }
-    trains_ += sign;
-  }
 }
 
 TrainKey OpenAttempts::key_of(const PieceKey& piece) const {
   const TrainKey single{piece.range.run, piece.train};
-  if (all_.contains(single) && all_.at(single).attempt.id() == piece.attempt) return single;
-  for (auto it = all_.ordered().lower_bound(single);
+  for (auto it = all_.lower_bound(single);
        it != all_.end() && it->first.run == single.run && it->first.train == single.train; ++it) {
     if (it->second.attempt.id() == piece.attempt) return it->first;
   }
@@ -85,10 +68,10 @@ TrainKey OpenAttempts::key_of(const PieceKey& piece) const {
 }
 
 Attempt* OpenAttempts::change(TrainKey train) {
-  Open* open = all_.find(train);
-  if (open == nullptr) return nullptr;
-  if (!std::exchange(open->has_changed, true)) changed_.push_back(train);
-  return &open->attempt;
+  const auto found = all_.find(train);
+  if (found == all_.end()) return nullptr;
+  if (!std::exchange(found->second.has_changed, true)) changed_.push_back(train);
+  return &found->second.attempt;
 }
 
 OpenAttempts::Load OpenAttempts::load() {
@@ -164,24 +147,20 @@ bool OpenAttempts::is_queued(TrainKey train) {
           pulling_.find_rank(PullKey{open.attempt.is_copy(), train}) >= kHead);
 }
 
-bool OpenAttempts::has_left_buffers(const Open& open) const {
-  return open.attempt.waited() > keep_;
-}
-
 void OpenAttempts::report(std::vector<TrainSpan>& spans) const {
-  for (const auto& [first, stretch] : stretches_.all())
-    spans.push_back({first.train, stretch.last});
+  const std::size_t others = spans.size();
+  for (const TrainKey block : all_ | std::views::keys) {
+    const TrainId last = block.train + (std::max(block.count, 1U) - 1) * step_;
+    if (spans.size() == others || block.train < spans.back().first || spans.back().last + step_ < block.train) {
+      spans.push_back({block.train, last});
+    }
+    spans.back().last = std::max(spans.back().last, last);
+  }
 }
 
 void OpenAttempts::tend_due(Instant now, const Tend& tend) {
   std::set<TrainKey> due = heads();
   for (const TrainKey train : timeouts_.take_due(now)) due.insert(train);
-  if (unswept_) {
-    auto next = all_.ordered().lower_bound(*unswept_);
-    for (std::size_t i = 0; i < times_.sweep && next != all_.end(); ++i)
-      due.insert((next++)->first);
-    unswept_ = next == all_.end() ? std::nullopt : std::optional(next->first);
-  }
   const auto count_waiting = [this] {
     catch_up();
     return std::pair(trains_in(Line::storing).size(), trains_in(Line::overdue).size());
@@ -199,11 +178,9 @@ void OpenAttempts::tend_due(Instant now, const Tend& tend) {
 
 void OpenAttempts::tend_while_they_leave(Line line, bool from_head, const Tend& tend) {
   const RankedSet<TrainKey>& trains = trains_in(line);
-  std::size_t old = 0;  // The rest of those can wait for the next ticks.
-  for (std::size_t stayed = 0; stayed < std::min(kHead, trains.size()) && old < times_.sweep;) {
+  for (std::size_t stayed = 0; stayed < std::min(kHead, trains.size());) {
     const std::size_t size = trains.size();
     const TrainKey train = *trains.nth(from_head ? stayed : size - 1 - stayed);
-    if (has_left_buffers(all_.at(train))) ++old;
     tend(train);
     catch_up();
     if (trains.size() == size) ++stayed;
@@ -211,24 +188,13 @@ void OpenAttempts::tend_while_they_leave(Line line, bool from_head, const Tend& 
 }
 
 void OpenAttempts::make_all_due() {
-  const auto newest_first = all_.ordered() | std::views::keys | std::views::reverse;
-  for (const TrainKey train : newest_first | std::views::take(times_.front)) make_due(train);
-  if (all_.size() > times_.front) unswept_ = TrainKey{};
+  for (const TrainKey train : all_ | std::views::keys) make_due(train);
 }
 
 // One that has come to the head of its line may have promised a long rest while it was queued.
 std::vector<TrainKey> OpenAttempts::take_claims_due(Instant now) {
   for (const TrainKey train : heads()) {
     if (all_.at(train).listing.line == Line::assembling) claims_.plan_at_once(train);
-  }
-  // When storage stops or goes on, every attempt changes. Claims for them all would keep the
-  // front-ends from new trains. So an old one's waits for its renewal, or until it is in front.
-  for (; !untold_.empty(); untold_.erase(untold_.begin())) {
-    const TrainKey train = *untold_.begin();
-    Open& open = all_.at(train);
-    if (trains_in(open.listing.line).find_rank(train) >= times_.front) break;
-    open.is_untold = false;
-    claims_.plan(train, open.attempt.claims_due());
   }
   return claims_.take_due(now);
 }
@@ -245,18 +211,13 @@ std::vector<Claim> OpenAttempts::renew_claims(TrainKey train, double train_s) {
 
 void OpenAttempts::catch_up() {
   for (const TrainKey train : changed_) {
-    Open* found = all_.find(train);
-    if (found == nullptr) continue;
-    Open& open = *found;
+    const auto found = all_.find(train);
+    if (found == all_.end()) continue;
+    Open& open = found->second;
     open.has_changed = false;
     list(train, open, listing_of(open));
     timeouts_.plan(train, open.attempt.next_timeout());
-    const Instant due = open.attempt.claims_due();
-    if (due != Instant{} || !has_left_buffers(open)) {
-      claims_.plan(train, due);
-    } else if (!std::exchange(open.is_untold, true)) {
-      untold_.insert(train);
-    }
+    claims_.plan(train, open.attempt.claims_due());
   }
   changed_.clear();
 }

@@ -10,14 +10,12 @@
 
 #include "builder/attempt.h"
 #include "protocol/agenda.h"
-#include "protocol/indexed_map.h"
 #include "protocol/ranked_set.h"
-#include "protocol/stretches.h"
 
 namespace trainline {
 
 // A builder's attempts, with the sums, indexes and deadlines that spare it from walking them. A
-// short fault opens thousands at high train rates.
+// long stall of storage opens thousands.
 //
 // An attempt is tended when something has happened to it, when one of its timeouts has come, and
 // when a peer that it waits for has failed or returned. Attempts that wait for the same thing also
@@ -41,7 +39,6 @@ class OpenAttempts {
     std::uint64_t memory = 0;  // That it needs until it is stored, if it keeps all frames.
     Listing listing;
     bool has_changed = false;
-    bool is_untold = false;
   };
   struct Load {
     double backlog = 0;  // These two are as in Quote.
@@ -63,7 +60,7 @@ class OpenAttempts {
   void erase(TrainKey train);
   // Null if there is none. The caller may change it, until its next call of another method.
   Attempt* change(TrainKey train);
-  [[nodiscard]] const IndexedMap<TrainKey, Open>& all() const { return all_; }
+  [[nodiscard]] const std::map<TrainKey, Open>& all() const { return all_; }
   // Of the attempt that made the piece, or else of one that might have.
   [[nodiscard]] TrainKey key_of(const PieceKey& piece) const;
   // In all of their blocks.
@@ -92,24 +89,18 @@ class OpenAttempts {
  private:
   [[nodiscard]] double backlog_through(TrainKey train);
   [[nodiscard]] bool is_queued(TrainKey train);
-  [[nodiscard]] bool has_left_buffers(const Open& open) const;
-  void count_trains(TrainKey block, int sign);
   void catch_up();
   void list(TrainKey train, Open& open, const Listing& listing);
   void count(const Listing& listing, int sign);
   void tend_while_they_leave(Listing::Line line, bool from_head, const Tend& tend);
   [[nodiscard]] RankedSet<TrainKey>& trains_in(Listing::Line line) { return lines_[line]; }
 
-  ScheduleTimes times_;
   Duration keep_;
-  IndexedMap<TrainKey, Open> all_;
+  std::map<TrainKey, Open> all_;
   std::vector<TrainKey> changed_;  // Since they were listed. Some may be gone.
   Agenda<TrainKey> timeouts_;
-  std::optional<TrainKey> unswept_;  // All from this one on are due too.
   Agenda<TrainKey> claims_;
-  std::set<TrainKey> untold_;  // Old attempts with a change that has yet to be claimed.
   std::uint64_t step_;
-  Stretches<int> stretches_;  // How many attempts have each train.
   std::size_t trains_ = 0;
 
   std::map<Listing::Line, RankedSet<TrainKey>> lines_;

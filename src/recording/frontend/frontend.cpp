@@ -98,7 +98,7 @@ void Frontend::describe(nlohmann::json& status) {
   if (overloaded())
     warnings.emplace_back("it cannot keep up with the beam, so trains are being shed");
   const auto is_unclaimed = [this](TrainKey train) { return buffer_.overlapping(train).empty(); };
-  std::size_t open_trains = buffer_.all().size() + buffer_.anteroom().size() + cutter_.uncut() +
+  std::size_t open_trains = buffer_.all().size() + cutter_.uncut() +
                             std::ranges::count_if(digitizer_.on_their_way(), is_unclaimed);
   for (const TrainKey block : buffer_.blocks()) open_trains += block.count - 1;
   status.update({{"ready", mirror_.is_ready()},
@@ -260,10 +260,7 @@ void Frontend::on_command(const Command& command) {
 void Frontend::forget_closed(CatalogChange change) {
   verdicts_.remove_closed(change);
   cutter_.forget_closed();
-  for (const TrainKey train : closed_among(buffer_.all().ordered(), mirror_.catalog(), change)) {
-    buffer_.forget(train);
-  }
-  for (const TrainKey train : buffer_.anteroom().closed(mirror_.catalog(), change)) {
+  for (const TrainKey train : closed_among(buffer_.all(), mirror_.catalog(), change)) {
     buffer_.forget(train);
   }
 }
@@ -274,10 +271,6 @@ void Frontend::fill(Report& report) {
     add_train(report.trains, train, fault.reason);
     if (fault.lost_packets != 0) report.frontend.lost_packets[train] = fault.lost_packets;
     report.frontend.details[train] = digitizer_.account_of(fault).detail;
-  }
-  for (const TrainSpan& span : buffer_.anteroom().spans()) {
-    report.trains.push_back(span);
-    if (span.dropped != Reason::none) report.frontend.details[span.first] = {};
   }
   const auto account_for = [&](TrainId first, TrainId last, const WhyGone& why) {
     report.trains.push_back({first, last, why.reason});

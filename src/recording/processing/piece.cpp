@@ -207,6 +207,16 @@ Bytes cut_piece(const Bytes& piece, PieceIndex& index, std::span<const std::uint
   return cut;
 }
 
+Bytes piece_of_train(const Bytes& block, const PieceIndex& index, std::uint32_t offset) {
+  PieceIndex own{.constants_crc = index.constants_crc};
+  std::vector<std::uint32_t> positions;
+  for (const Chunk& chunk : std::ranges::equal_range(index.chunks, offset, {}, &Chunk::train)) {
+    own.chunks.emplace_back(chunk).train = 0;
+    positions.push_back(chunk.position);
+  }
+  return cut_piece(block, own, positions);
+}
+
 PieceWriter::PieceWriter(const Shape& shape, Bytes constants, std::uint32_t constants_crc,
                          Pulses pulses)
     : shape_(shape),

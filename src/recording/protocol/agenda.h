@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "protocol/indexed_map.h"
+#include "protocol/hash_map.h"
 
 namespace trainline {
 

@@ -10,15 +10,27 @@
 #include "catalog/damage.h"
 #include "catalog/dark_runs.h"
 #include "catalog/layout.h"
+#include "catalog/ledger_row.h"
 #include "processing/calibration/constants.h"
 #include "processing/calibration/stage_darks.h"
 
 namespace trainline {
 namespace {
 
-ExposureTime exposure_of(const Bytes& piece) {
+// Of the last frame of the train at this offset.
+ExposureTime exposure_of(const Bytes& piece, std::uint32_t offset = 0) {
   const auto index = read_piece_index(piece.span(), piece.size());
-  return index && !index->chunks.empty() ? index->chunks.back().mode.exposure : 0;
+  if (!index) return 0;
+  const auto chunks = std::ranges::equal_range(index->chunks, offset, {}, &Chunk::train);
+  return chunks.empty() ? 0 : chunks.back().mode.exposure;
+}
+
+const Verdict& verdict_of(const LedgerRow& row, const LedgerBlock& ledger) {
+  const auto found = std::ranges::find_if(ledger, [&row](const Verdict& it) {
+    return it.train == row.block_first && it.attempt == row.attempt && it.saved();
+  });
+  check(found != ledger.end(), "a row comes from a verdict");
+  return *found;
 }
 
 bool all_fit(std::span<const Chunk> chunks, ExposureTime exposure) {
@@ -40,10 +52,17 @@ struct Job : std::enable_shared_from_this<Job> {
   std::function<bool()> is_needed;
 
   std::uint32_t next_range = 0;
-  std::vector<Verdict> due;  // Of the present range, last first.
+  LedgerRows due;  // Of the present range, last first.
   LedgerBlock range_ledger;
   std::shared_ptr<Survey> survey;  // Null while every piece has been where its verdict says.
-  std::vector<Bytes> pieces;
+  // The piece that was read last. It has all trains of its block.
+  struct Block {
+    PieceKey key;
+    Bytes piece;
+    std::optional<PieceIndex> index;
+  };
+  std::optional<Block> block;
+  std::vector<Bytes> pieces;  // Of one train each.
   // With gain stages, all but the last piece go in here as they come.
   std::optional<StageFrames> added;
   std::vector<Chunk> added_chunks;
@@ -69,7 +88,7 @@ struct Job : std::enable_shared_from_this<Job> {
     } else if (run->settings.shape.stages() > 1 && pieces.size() > 1) {
       add_older_piece(run->settings);
     } else if (pieces.size() < most_pieces && !due.empty()) {
-      gather_next();
+      has_block_of(due.back()) ? take_from_block() : gather_next();
     } else if (pieces.size() < most_pieces && run->placement(next_range) != nullptr) {
       open_next_range(*run);
     } else if (has_added_other_exposures()) {
@@ -137,9 +156,9 @@ struct Job : std::enable_shared_from_this<Job> {
   void open_next_range(const Run& run) {
     const RangeKey range{dark_run, next_range++};
     reader.ledger(
-        run, range.index, [self = shared_from_this()](const std::optional<LedgerBlock>& ledger) {
+        run, range.index, [self = shared_from_this(), step = run.step()](const std::optional<LedgerBlock>& ledger) {
           if (!ledger) return self->done(std::nullopt);
-          std::ranges::copy_if(*ledger, std::back_inserter(self->due), [&](const Verdict& it) {
+          std::ranges::copy_if(rows_of(*ledger, step), std::back_inserter(self->due), [&](const LedgerRow& it) {
             return it.good().contains(self->module) && (self->reads_all || self->is_next_due());
           });
           std::ranges::reverse(self->due);
@@ -159,22 +178,22 @@ struct Job : std::enable_shared_from_this<Job> {
     const Run* run = catalog.find(dark_run);
     if (run == nullptr || run->deleted) return done(std::nullopt);
     reader.ledger(*run, range.index,
-                  [self = shared_from_this(), range](const std::optional<LedgerBlock>& ledger) {
+                  [self = shared_from_this(), range, step = run->step()](const std::optional<LedgerBlock>& ledger) {
                     if (!ledger) return self->done(std::nullopt);
-                    for (const Verdict& verdict : *ledger | std::views::reverse) {
-                      if (verdict.good().contains(self->module))
-                        return self->read_last_exposure(range, verdict);
-                    }
+const LedgerRows rows = rows_of(*ledger, step);
+for (const LedgerRow& row : rows | std::views::reverse) {
+  if (row.good().contains(self->module)) return self->read_last_exposure(range, verdict_of(row, *ledger), row.offset);
+}
                     if (range.index == 0) return self->done(std::nullopt);
                     self->find_last_exposure({range.run, range.index - 1});
                   });
   }
 
-  void read_last_exposure(RangeKey range, const Verdict& verdict) {
+  void read_last_exposure(RangeKey range, const Verdict& verdict, std::uint32_t offset) {
     const auto self = shared_from_this();
-    const auto note = [self](const std::optional<RangeReader::Pieces>& got) {
+    const auto note = [self, offset](const std::optional<RangeReader::Pieces>& got) {
       if (!got) return self->done(std::nullopt);
-      self->keep_to(exposure_of(got->begin()->second.bytes));
+      self->keep_to(exposure_of(got->begin()->second.bytes, offset));
       self->advance();
     };
     reader.survey(range, false,
@@ -212,15 +231,30 @@ struct Job : std::enable_shared_from_this<Job> {
     if (!only_exposure || !index || all_fit(index->chunks, *only_exposure)) pieces.push_back(piece);
   }
 
+  [[nodiscard]] bool has_block_of(const LedgerRow& row) const {
+    return block && block->key == row.key({dark_run, next_range - 1}, module_part(module));
+  }
+
+  // Until it has one more piece.
+  void take_from_block() {
+    for (const std::size_t had = pieces.size();
+         pieces.size() == had && !due.empty() && has_block_of(due.back()); due.pop_back()) {
+      const auto& [key, piece, index] = block.value();
+      take(index && due.back().block_count > 1 ? piece_of_train(piece, *index, due.back().offset)
+                                               : piece);
+    }
+    advance();
+  }
+
   // If each node asked all the others what they hold, a large hall would do little else.
   void gather_next() {
     const auto self = shared_from_this();
-    const Verdict& verdict = due.back();
+    const Verdict& verdict = verdict_of(due.back(), range_ledger);
     const Part part = module_part(module);
     const auto on_got = [self](const std::optional<RangeReader::Pieces>& got) {
       if (!got) return self->survey ? self->done(std::nullopt) : self->ask_all_nodes();
-      self->due.pop_back();
-      self->take(got->begin()->second.bytes);
+      const Bytes& piece = got->begin()->second.bytes;
+      self->block = {self->due.back().key({self->dark_run, self->next_range - 1}, module_part(self->module)), piece, read_piece_index(piece.span(), piece.size())};
       self->advance();
     };
     if (survey) return reader.gather(survey, verdict, {part}, on_got);
@@ -388,7 +422,7 @@ std::uint64_t trains_to_read(const Run& dark) {
 
 std::uint64_t memory_to_calibrate(const Run& dark) {
   return dark.stored_bytes / dark.settings.shape.modules /
-         std::max<std::uint64_t>(dark.tally.total(), 1) * trains_to_read(dark);
+         std::max<std::uint64_t>(dark.tally.total(), 1) * (trains_to_read(dark) + dark.settings.block_trains);
 }
 
 bool is_beyond_calibrating(const Catalog& catalog, RunId dark_run, unsigned module) {

@@ -15,9 +15,9 @@ from trainline_check.judge.run import judge_run
 from trainline_check.judge.spots import is_audited
 from trainline_check.rig import faults
 
-BLOCK = 8
+BLOCK = 8  # At this rate.
 SIZES = {"modules": 3, "frames": 2, "rows": 32, "cols": 64, "builders": 3, "rate_hz": 250}
-SIZES |= {"block_trains": BLOCK, "trains_per_file": 8 * BLOCK, "buffer_s": 8}
+SIZES |= {"trains_per_file": 8 * BLOCK, "buffer_s": 8}
 
 
 def stored_blocks(hall, run):

@@ -6,7 +6,7 @@ import science
 from science import ADU_PER_PHOTON, RADIAL, result
 
 SIZES = {"modules": 2, "frames": 2, "rows": 32, "cols": 64, "builders": 2, "rate_hz": 200}
-SIZES |= {"block_trains": 4, "trains_per_file": 64, "buffer_s": 8}
+SIZES |= {"trains_per_file": 64, "buffer_s": 8}
 
 
 def test_each_train_of_a_block_has_its_own_stage_results_and_preview(rig, tmp_path):

@@ -116,14 +116,27 @@ TEST_F(Load, FilesAreSizedByBytesAndTimeUnlessTheirLengthIsSet) {
   EXPECT_EQ(trains("train_rate_hz = 100"), 256);
   EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 1"), 256);
   EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 100"), 2048);
-  EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 1000"), 4096);
-  EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 1000, modules = 128"), 1024);
-  EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 1000", "trains_per_file = 50"), 50);
+  EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 1000"), 16384);
 
   const std::string small = "frames_per_train = 1, rows = 32, cols = 64, train_rate_hz = 2000";
-  EXPECT_EQ(trains(small, "block_trains = 64, trains_per_file = 100"), 128);
-  EXPECT_EQ(trains(small, "block_trains = 64"), 16384);
-  EXPECT_EQ(trains(small, "block_trains = 50"), 16400);
+  EXPECT_EQ(trains(small, "trains_per_file = 100"), 128);
+  EXPECT_EQ(trains(small), 16384);
+}
+
+TEST_F(Load, BlocksFollowTheRateAndFitTheMemory) {
+  const auto trains = [&](const std::string& detector, const std::string& hall = "") {
+    return load("hall = {" + hall + "}\ndetector = {" + detector + "}").hall.block_trains;
+  };
+  const std::string small = "frames_per_train = 1, rows = 32, cols = 64, train_rate_hz = ";
+  EXPECT_EQ(trains(small + "40"), 1);
+  EXPECT_EQ(trains(small + "41"), 2);
+  EXPECT_EQ(trains(small + "2000"), 64);
+  EXPECT_EQ(trains(small + "10000"), 256);
+  EXPECT_EQ(trains("train_rate_hz = 100"), 1);
+  EXPECT_EQ(trains("frames_per_train = 1, rows = 512, cols = 1024, train_rate_hz = 2000"), 32);
+  EXPECT_EQ(trains(small + "2000", "storage_memory_gb = 0.0003"), 8);
+  EXPECT_EQ(trains(small + "2000", "builder_memory_gb = 0.005"), 4);
+  EXPECT_EQ(trains(small + "2000, buffer_s = 0.1"), 16);
 }
 
 TEST_F(Load, ReadsAFileAsWindowsSavesIt) {

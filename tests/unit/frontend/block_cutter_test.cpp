@@ -111,7 +111,7 @@ TEST_F(BlockCutting, ABlockEndsWithItsCellOrItsRun) {
 
 TEST_F(BlockCutting, NoTrainWaitsForALaterTrigger) {
   read_out(0, 0);
-  EXPECT_THAT(made_within(30ms), IsEmpty());
+  EXPECT_THAT(made_within(BlockCutter::kLongestWait - 10ms), IsEmpty());
   read_out(1, 2);
   EXPECT_EQ(cutter.advance(), 10ms);
   EXPECT_THAT(made_within(10ms), ElementsAre("0+3"));
@@ -130,7 +130,7 @@ TEST_F(BlockCutting, FailedAndMissedTrainsAreGapsInOneBlock) {
   passed[key(3)] = {Reason::missed_trigger};
   read_out(0, 2);
   read_out(4, 6);
-  EXPECT_THAT(made_within(40ms), ElementsAre("0+8"));
+  EXPECT_THAT(made_within(BlockCutter::kLongestWait), ElementsAre("0+8"));
   EXPECT_THAT(buffer.find(key(0, 8))->contents.gaps(),
               ElementsAre(BlockGap{{3, 1}, {}, Reason::missed_trigger},
                           BlockGap{{7, 1}, {}, Reason::packets_missing, 2}));
@@ -138,7 +138,7 @@ TEST_F(BlockCutting, FailedAndMissedTrainsAreGapsInOneBlock) {
 
 TEST_F(BlockCutting, AClaimTakesThePlaceOfACutThatNoBuilderKnows) {
   read_out(0, 4);
-  EXPECT_THAT(made_within(40ms), ElementsAre("0+5"));
+  EXPECT_THAT(made_within(BlockCutter::kLongestWait), ElementsAre("0+5"));
   EXPECT_EQ(claim(0, 3).contents.kept(), 3U);
   EXPECT_EQ(buffer.find(key(0, 5)), nullptr);
   EXPECT_THAT(made_within(0ms), ElementsAre("3+2"));
@@ -157,7 +157,7 @@ TEST_F(BlockCutting, TheTrainsOfALapsedClaimAreCutAnyway) {
   Fragment& fragment = claim(0, 4);
   EXPECT_THAT(made_within(100ms), IsEmpty());
   fragment.claimants.clear();
-  EXPECT_THAT(made_within(40ms), ElementsAre("0+3"));
+  EXPECT_THAT(made_within(BlockCutter::kLongestWait), ElementsAre("0+3"));
 }
 
 TEST_F(BlockCutting, ATrainOfTwoBlocksCountsOnceAndStaysUntilItIsDecided) {
@@ -189,7 +189,7 @@ TEST_F(BlockCutting, AnAstrayTrainLeavesItsBlockAndKeepsItsId) {
   made_within(0ms);
   cutter.discard_astray(key(6));
   cutter.discard_astray(key(7));
-  EXPECT_THAT(made_within(40ms), ElementsAre("0+6", "6+2"));
+  EXPECT_THAT(made_within(BlockCutter::kLongestWait), ElementsAre("0+6", "6+2"));
   EXPECT_EQ(buffer.find(key(6, 2))->why_gone.reason, Reason::other_ids);
   read_out(6, 7);
   EXPECT_EQ(buffer.find(key(6, 2))->contents.kept(), 2U);

@@ -173,9 +173,7 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
   settings.audited_per_million = request.audited_per_million;
   settings.integration = request.integration;
   settings.tracks = static_cast<std::uint8_t>(request.sources.size());
-  if (config.hall.block_trains > 1 && request.dark) {
-    settings.trains_per_file = std::min(settings.trains_per_file, kMostTrainsPerFile);
-  } else if (config.hall.block_trains > 1) {
+  if (config.hall.block_trains > 1) {
     settings.block_trains = config.hall.block_trains;
     settings.trains_per_file = in_whole_blocks(settings.trains_per_file, settings.block_trains);
   }

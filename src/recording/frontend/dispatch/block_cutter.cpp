@@ -51,11 +51,7 @@ void BlockCutter::add(TrainKey train, EncodedTrain encoded, const Evidence& evid
   if (const std::optional<Reason> refusal = buffer_.make_room(train, encoded.size(), catching_up)) {
     return add_gap(train, {*refusal});
   }
-  SharedTrain frames = buffer_.keep(std::move(encoded), evidence);
-  // In an overload most are shed, which must cost far less than saving them.
-  const Run* run = catalog_.find(train.run);
-  if (run != nullptr && !run->settings.has_blocks() && buffer_.set_aside(train, frames)) return;
-  take(train, {State::present, host_.now(), std::move(frames)});
+  take(train, {State::present, host_.now(), buffer_.keep(std::move(encoded), evidence)});
 }
 
 void BlockCutter::add_gap(TrainKey train, WhyGone why) {

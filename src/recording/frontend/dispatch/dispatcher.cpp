@@ -83,15 +83,13 @@ Dispatcher::Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer,
       buffer_(buffer),
       log_(log),
       reach_(buffer.reach()),
-      board_(host, config, buffer.index()),
-      pace_(host, config, board_.bunch_time()),
+      board_(host, config),
+      pace_(host, config),
       modules_(config.detector.shape.modules) {}
 
 void Dispatcher::on_tick(bool readouts_lag, bool catalog_works) {
   reach_.watch_links();
   if (buffer_.is_empty()) reach_.note_rest();
-  board_.note_round(host_.now() - std::exchange(ticked_, host_.now()), host_.now() - next_tick_,
-                    pressed_ || overflows());
   if (!catalog_works) catalog_failed_at_ = host_.now();
   pace_.set_period(buffer_.period());
   quickest_ = board_.quickest().value_or(0ns);
@@ -99,21 +97,17 @@ void Dispatcher::on_tick(bool readouts_lag, bool catalog_works) {
   if (!buffer_.is_empty()) buffer_.note_train_time(std::max(quickest_, pace_.usual_intake()));
   pressed_ = readouts_lag || buffer_.pressed();
   for (const unsigned builder : buffer_.index().claimed() | std::views::keys) hearing_of(builder);
-  sweep();
   for (const TrainKey train : buffer_.index().due_for_a_look(host_.now())) {
     look_at(train, *buffer_.find(train));
   }
-  call_in();
   if (buffer_.is_empty()) pace_.note_rest();
   queueing_ = !std::ranges::all_of(kOrderOfService,
                                    [this](const auto& it) { return serve(it.first, it.second); });
-  next_tick_ = ticked_ + std::max(rest(), 0ns);
 }
 
 // Nothing can be late until a takeover delay after a readout. A rest is kept well under that,
 // because a pause that begins in one counts as part of it.
 Duration Dispatcher::rest() const {
-  if (buffer_.anteroom().size() > 0) return 0ns;
   if (buffer_.present().empty()) return buffer_.all().empty() ? 1s : times_.takeover;
   const Duration oldest = host_.now() - buffer_.present().begin()->second->since;
   return queueing_ ? 0ns : std::min(times_.takeover - oldest, times_.takeover / 3);
@@ -127,19 +121,10 @@ void Dispatcher::on_change(TrainKey train, const Fragment& fragment) {
 
 void Dispatcher::on_readout(TrainKey train, Fragment& fragment) {
   on_change(train, fragment);
-  bunch_.push_back(train);
-  if (const Duration wait = board_.until_bunch_ends(train.train); wait > 0ns) {
-    // In case the bunch's last train never comes.
-    fragment.search.resume_at = host_.now() + wait + times_.renewal;
-    return buffer_.note_change(train, fragment);
-  }
-  for (const TrainKey member : std::exchange(bunch_, {})) {
-    Fragment* waiting = buffer_.find(member);
-    if (waiting == nullptr || !waiting->claimants.empty() || waiting->stored) continue;
-    waiting->search.resume_at = {};
-    if (!queueing_ && !waits_for_module_0(member, waiting->search)) tend(member, *waiting);
-    buffer_.note_change(member, *waiting);
-  }
+  if (!fragment.claimants.empty() || fragment.stored) return;
+  fragment.search.resume_at = {};
+  if (!queueing_ && !waits_for_module_0(train, fragment.search)) tend(train, fragment);
+  buffer_.note_change(train, fragment);
 }
 
 void Dispatcher::heard_from(unsigned builder) { board_.note_word(builder); }
@@ -155,7 +140,6 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
   const bool is_own_offer = fragment.search.last_offered_to == builder;
   if (is_own_offer) {
     pace_.note_answer(now - fragment.search.offered_at);
-    board_.note_answer(builder, now - fragment.search.offered_at);
     fragment.search.last_offered_to.reset();
   }
 
@@ -239,7 +223,6 @@ void Dispatcher::on_decline(unsigned builder, const Decline& decline) {
   fragment->search.offered_to.reset();
   // An idle builder has other reasons than load, and the fragments behind this one share its fate.
   if (decline.quote.room != Quote::Room::none && decline.quote.backlog == 0) {
-    while (const std::optional<TrainKey> train = buffer_.anteroom().oldest()) call_in(*train);
     while (const std::optional<TrainKey> train = buffer_.index().oldest(Group::unexplained)) {
       Fragment& waiting = *buffer_.find(*train);
       waiting.held_up_by = Reason::no_builder;
@@ -289,11 +272,11 @@ void Dispatcher::on_link(unsigned builder, bool up) {
     return board_.note_link(builder);
   }
   const FragmentIndex& index = buffer_.index();
-  TrainSet affected = index.in(Group::on_offer);
+  FragmentIndex::Keys affected = index.in(Group::on_offer);
   if (const auto claimed = index.claimed().find(builder); claimed != index.claimed().end()) {
-    for (const TrainKey train : claimed->second.members()) affected.insert(train);
+    affected.insert(claimed->second.begin(), claimed->second.end());
   }
-  for (const TrainKey train : affected.members()) {
+  for (const TrainKey train : affected) {
     Fragment& fragment = *buffer_.find(train);
     const bool was_offered = fragment.search.offered_to == builder;
     if (was_offered) fragment.search.offered_to.reset();
@@ -377,26 +360,9 @@ Dispatcher::Hearing Dispatcher::hearing_of(unsigned builder) {
   if (std::exchange(hearing_[builder], hearing) == hearing) return hearing;
   const auto& claimed = buffer_.index().claimed();
   if (const auto own = claimed.find(builder); own != claimed.end()) {
-    const std::vector<TrainKey> trains = own->second.members();
-    for (const TrainKey train : trains | std::views::reverse | std::views::take(times_.front)) {
-      buffer_.look_again(train);
-    }
-    if (trains.size() > times_.front) unswept_[builder] = trains.front();
+    for (const TrainKey train : own->second) buffer_.look_again(train);
   }
   return hearing;
-}
-
-void Dispatcher::sweep() {
-  const auto& claimed = buffer_.index().claimed();
-  for (const auto& [builder, first] : std::exchange(unswept_, {})) {
-    if (!claimed.contains(builder)) continue;
-    const TrainSet& trains = claimed.at(builder);
-    std::optional<TrainKey> next = trains.from(first);
-    for (std::size_t i = 0; i < times_.sweep && next; ++i, next = trains.after(*next)) {
-      buffer_.look_again(*next);
-    }
-    if (next) unswept_[builder] = *next;
-  }
 }
 
 // Notes which claimants are silent, removes claims that have lapsed, and tells each attempt its
@@ -492,7 +458,7 @@ bool Dispatcher::is_late(const Fragment& fragment, const Claimant& claimant) con
 
 // In an overload every port is full, and a second attempt takes the place of a train.
 Duration Dispatcher::longest_silence() const {
-  return pressed_ || overflows() || board_.is_loop_slow() ? times_.lease : pace_.longest_silence();
+  return pressed_ || overflows() ? times_.lease : pace_.longest_silence();
 }
 
 // Quotes reach front-ends at different moments, so they would often choose different builders for
@@ -503,27 +469,19 @@ bool Dispatcher::waits_for_module_0(TrainKey train, Search& search) const {
   const Instant now = host_.now();
   if (!search.due_since) search.due_since = now;
   // It may not have got this far.
-  const bool is_queued = search.tried.empty() && (others_offered_ < train || newest_go_first());
+  const bool is_queued = search.tried.empty() && others_offered_ < train;
   const Instant since = std::max(*search.due_since, is_queued ? others_offered_at_ : Instant{});
   // Its cut may come later than this front-end's own.
   const Duration uncut = train.count == 0 ? 0ns : ScheduleTimes::kLongestUncut;
   const Duration usual = uncut + times_.renewal + kMargin * pace_.usual_answer();
   // A fragment that waited for a lease might have left a short buffer, and none would be offered.
   const Duration longest = std::min(times_.lease, buffer_.lifetime() / kMargin);
-  // Bunches go out in bursts, and a second choice for one would cost many attempts.
-  const Duration least = times_.bunch > 1 ? std::min(times_.takeover, longest) : 0ns;
-  return now - since - host_.usual_lag() <
-         (overflows() ? longest : std::clamp(usual, least, times_.lease));
+  return now - since - host_.usual_lag() < (overflows() ? longest : std::min(usual, times_.lease));
 }
 
 bool Dispatcher::overflows() const {
   return host_.now() - std::max(buffer_.last_overflow(), shed_at_) < horizon();
 }
-
-// In an overload the oldest trains are about to be shed, each front-end's at another moment. Of a
-// bunch that is offered then, many would be claimed only to be given up, and for a small train that
-// costs nearly as much as saving it.
-bool Dispatcher::newest_go_first() const { return times_.bunch > 1 && (pressed_ || overflows()); }
 
 // When a second builder should have the train. The builder of a straggler is probably slow, and is
 // not given the room that other trains have left. If that room shows that newer trains are being
@@ -552,26 +510,6 @@ Instant Dispatcher::stale_at(const Claimant& claimant) const {
     return Instant::max();
   }
   return claimant.renewed + (claimant.claim.lease - times_.lease) + kMargin * times_.renewal;
-}
-
-// Takes as many fragments from the anteroom as may be offered in this tick.
-void Dispatcher::call_in() {
-  const Anteroom& anteroom = buffer_.anteroom();
-  const auto unclaimed = [&](bool deferred) {
-    return buffer_.index().in(Plight::unclaimed, deferred).size();
-  };
-  while (const std::optional<TrainKey> oldest = anteroom.oldest()) {
-    Search search{.due_since = anteroom.since(*oldest)};
-    const bool has_enough = unclaimed(false) + unclaimed(true) >= times_.bunch;
-    if (newest_go_first() && (has_enough || waits_for_module_0(*oldest, search))) return;
-    call_in(chooses() ? anteroom.newest().value() : *oldest);
-  }
-}
-
-void Dispatcher::call_in(TrainKey train) {
-  Fragment& fragment = buffer_.expect(train);
-  if (!chooses()) fragment.search.due_since = fragment.since;
-  look_at(train, fragment);
 }
 
 void Dispatcher::look_at(TrainKey train, Fragment& fragment) {
@@ -627,30 +565,24 @@ Instant Dispatcher::next_look(const Fragment& fragment) const {
 
 // Makes the offers of this purpose that a line needs. False if a fragment must queue.
 bool Dispatcher::serve(Plight plight, Purpose purpose) {
-  const TrainSet& line = buffer_.index().in(plight, /*deferred=*/false);
-  if (plight == Plight::unclaimed && chooses() && newest_go_first()) {
-    while (const std::optional<TrainKey> newest = line.last()) {
-      if (!serve_from(line, {newest->run, board_.first_of_bunch(newest->train)}, purpose))
-        return false;
-      if (line.contains(*newest)) break;
-    }
-  }
-  return serve_from(buffer_.index().in(plight, /*deferred=*/true), {}, purpose) &&
-         serve_from(line, {}, purpose);
+  return serve(buffer_.index().in(plight, /*deferred=*/true), purpose) &&
+         serve(buffer_.index().in(plight, /*deferred=*/false), purpose);
 }
 
-bool Dispatcher::serve_from(const TrainSet& line, TrainKey first, Purpose purpose) {
+bool Dispatcher::serve(const FragmentIndex::Keys& line, Purpose purpose) {
   unsigned passed = 0;
-  for (auto train = line.from(first); train && passed < kLookAhead; train = line.after(*train)) {
-    Fragment& fragment = *buffer_.find(*train);
-    const Need need = need_of(*train, fragment);
-    const bool finds_none = need.want == purpose && !offer(*train, fragment, purpose);
+  for (auto next = line.begin(); next != line.end() && passed < kLookAhead;) {
+    const TrainKey train = *next;
+    Fragment& fragment = *buffer_.find(train);
+    const Need need = need_of(train, fragment);
+    const bool finds_none = need.want == purpose && !offer(train, fragment, purpose);
     if (need.want == purpose || need.plight != fragment.plight || fragment.search.due_since) {
-      put_aside(*train, fragment);
+      put_aside(train, fragment);
     }
     // One that has claimants may only have run out of other builders.
     if (finds_none && fragment.claimants.empty()) return false;
-    if (line.contains(*train)) ++passed;
+    if (line.contains(train)) ++passed;
+    next = line.upper_bound(train);
   }
   return true;
 }
@@ -770,7 +702,7 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Purpose want) {
   fragment.search.due_since.reset();
   fragment.search.offered_to = fragment.search.last_offered_to = choice->builder;
   fragment.search.offered_at = now;
-  board_.note_offer(choice->builder, train.train);
+  board_.note_offer(choice->builder);
   if (is_first) pace_.note_offer(Extent::size_of(train));
   if (want == Purpose::copy) pay_for_copy();
   send_offer(choice->builder, train, fragment, kind);

@@ -97,18 +97,14 @@ class Dispatcher {
   [[nodiscard]] bool chooses() const { return host_.self().index <= chooser_; }
   [[nodiscard]] bool waits_for_module_0(TrainKey train, Search& search) const;
   [[nodiscard]] bool overflows() const;
-  [[nodiscard]] bool newest_go_first() const;
   [[nodiscard]] Instant deadline_of(const Fragment& fragment, const Rivals& all) const;
   void ask_after(TrainKey train, Fragment& fragment);
   [[nodiscard]] Instant stale_at(const Claimant& claimant) const;
-  void sweep();
-  void call_in();
-  void call_in(TrainKey train);
   void look_at(TrainKey train, Fragment& fragment);
   void put_aside(TrainKey train, Fragment& fragment);
   [[nodiscard]] Instant next_look(const Fragment& fragment) const;
   bool serve(Plight plight, Purpose purpose);
-  bool serve_from(const TrainSet& line, TrainKey first, Purpose purpose);
+  bool serve(const FragmentIndex::Keys& line, Purpose purpose);
   void tend(TrainKey train, Fragment& fragment);
   [[nodiscard]] Need need_of(TrainKey train, Fragment& fragment);
   [[nodiscard]] bool is_worthwhile(const Fragment& fragment, const Rivals& all, Purpose want,
@@ -131,7 +127,6 @@ class Dispatcher {
   unsigned modules_;
   Duration quickest_{};  // A train's time to enter the quickest builder. Zero if it is not known.
 
-  std::vector<TrainKey> bunch_;  // Read out, and waiting for the rest of their bunch.
   bool pressed_ = false;
   bool queueing_ = false;    // Fragments are waiting for a builder, and new ones go behind them.
   Instant shed_at_{};        // The last train that a builder shed.
@@ -141,10 +136,7 @@ class Dispatcher {
   // When the newest attempt that has taken its train in began, by how many modules it got.
   std::map<unsigned, Instant> newest_entered_;
   std::map<unsigned, Hearing> hearing_;   // By builder, as its claims were last told.
-  std::map<unsigned, TrainKey> unswept_;  // By builder: its first claim that has yet to be told.
   Instant catalog_failed_at_{};
-  Instant ticked_{};
-  Instant next_tick_ = Instant::max();  // At the latest, if the loop has nothing else to do.
   std::uint64_t takeovers_ = 0;
   std::uint64_t copies_ = 0;
 };

@@ -80,7 +80,6 @@ struct Fragment {
     std::uint32_t sets = 0;
     KeptTrain::Load waiting;
     std::vector<unsigned> builders;
-    std::optional<unsigned> offered_to;
     Instant next_look = Instant::max();
     bool is_at_work = false;
   } listing;

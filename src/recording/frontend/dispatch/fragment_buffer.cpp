@@ -17,10 +17,8 @@ FragmentBuffer::FragmentBuffer(Host& host, const Config& config, TrainLog& log)
       size_(config),
       slot_bytes_(config.detector.shape.fragment_bytes()),
       step_(config.detector.beat.step),
-      has_bunches_(ScheduleTimes(config).bunch > 1),
       footprint_(static_cast<double>(slot_bytes_)),
-      index_(config.detector.beat.step),
-      anteroom_(config.detector.beat.step) {}
+      index_(config.detector.beat.step) {}
 
 SharedTrain FragmentBuffer::keep(EncodedTrain encoded, const Evidence& evidence) {
   if (encoded.read) read_.push_back(encoded.read);
@@ -28,12 +26,6 @@ SharedTrain FragmentBuffer::keep(EncodedTrain encoded, const Evidence& evidence)
     if (const auto frames = read_.front().lock()) frames->clear();
   }
   return std::make_shared<KeptTrain>(load_, host_.now(), std::move(encoded), evidence);
-}
-
-bool FragmentBuffer::set_aside(TrainKey train, const SharedTrain& frames) {
-  if (!has_bunches_ || !pressed() || knows(train)) return false;
-  anteroom_.add(train, frames);
-  return true;
 }
 
 void FragmentBuffer::place(TrainKey block, Contents contents) {
@@ -95,10 +87,6 @@ std::optional<Reason> FragmentBuffer::make_room(TrainKey train, std::size_t byte
     log_.note_incident(victim.value_or(train),
                        victim ? "shed from the full buffer before any builder had taken it in"
                               : "shed at its readout: the buffer was full of trains under way");
-    if (const auto unasked = victim ? anteroom_.take(*victim) : std::nullopt) {
-      anteroom_.note_shed(victim.value(), why_shed((*unasked)->since, Reason::overload));
-      continue;
-    }
     if (!victim) return why_refused(catching_up);
     drop(*victim, why_shed(*present_.at(*victim)));
   }
@@ -160,17 +148,11 @@ std::optional<TrainKey> FragmentBuffer::choose_victim(bool catching_up) {
   if (!catching_up && is_alone_in_falling_behind()) {
     if (const std::optional<TrainKey> victim = index_.oldest(Group::holding_up)) return victim;
   }
-  const std::optional<TrainKey> untaken = or_older_in_anteroom(index_.oldest(Group::untaken));
-  // A new fragment may be untaken only because it waits for the rest of its bunch.
-  if ((untaken && !(catching_up && has_bunches_)) || !is_alone_in_falling_behind()) return untaken;
+  const std::optional<TrainKey> untaken = index_.oldest(Group::untaken);
+  if (untaken || !is_alone_in_falling_behind()) return untaken;
   // After a pause the oldest goes, so that the gap is a single one. But if the link is too slow,
   // that would take every fragment just before its last bytes had left.
-  return or_older_in_anteroom(catching_up ? present_.begin()->first : index_.oldest(Group::unsent));
-}
-
-std::optional<TrainKey> FragmentBuffer::or_older_in_anteroom(std::optional<TrainKey> train) const {
-  const std::optional<TrainKey> other = anteroom_.oldest();
-  return !train || (other && *other < *train) ? other : train;
+  return catching_up ? present_.begin()->first : index_.oldest(Group::unsent);
 }
 
 // A fragment that does not shrink is a little larger than a raw one, and still takes only one slot.
@@ -203,14 +185,12 @@ void FragmentBuffer::mark_gone(TrainKey train, Fragment& fragment, Reason reason
 }
 
 void FragmentBuffer::forget(TrainKey train) {
-  if (Fragment* fragment = fragments_.find(train)) {
-    vacate(train, *fragment);
-    index_.remove(train, *fragment);
-    fragments_.erase(train);
-    if (train.count != 0) blocks_.erase(train);
-  } else if (!anteroom_.take_shed(train)) {
-    anteroom_.take(train);
-  }
+  Fragment* fragment = find(train);
+  if (fragment == nullptr) return;
+  vacate(train, *fragment);
+  index_.remove(train, *fragment);
+  fragments_.erase(train);
+  blocks_.erase(train);
 }
 
 Fragment& FragmentBuffer::expect(TrainKey train) {
@@ -219,7 +199,7 @@ Fragment& FragmentBuffer::expect(TrainKey train) {
 }
 
 Fragment& FragmentBuffer::add(TrainKey train) {
-  Fragment& fragment = fragments_.try_emplace(train).first;
+  Fragment& fragment = fragments_[train];
   fragment.since = host_.now();
   if (train.count != 0) blocks_.insert(train);
   longest_block_ = std::max(longest_block_, train.count);
@@ -233,22 +213,12 @@ void FragmentBuffer::file(TrainKey train, Fragment& fragment, Instant until) {
 }
 
 Fragment* FragmentBuffer::find(TrainKey train) {
-  Fragment* known = fragments_.find(train);
-  if (known != nullptr || !anteroom_.knows(train)) return known;
-  Fragment& fragment = add(train);
-  if (std::optional<Anteroom::Entry> entry = anteroom_.take(train)) {
-    Contents contents(extent_of(train));
-    contents.add(std::move(*entry));
-    mark_present(train, fragment, std::move(contents));
-  } else {
-    mark_gone(train, fragment, anteroom_.take_shed(train).value());
-  }
-  return &fragment;
+  const auto found = fragments_.find(train);
+  return found == fragments_.end() ? nullptr : &found->second;
 }
 
 bool FragmentBuffer::pressed() const {
-  const Load waiting{index_.waiting().trains + anteroom_.size(),
-                     index_.waiting().bytes + anteroom_.bytes()};
+  const Load waiting = index_.waiting();
   return waiting.trains > 1 && slots_for(waiting) * 5 > room() * 3;
 }
 

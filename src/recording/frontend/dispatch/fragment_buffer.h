@@ -2,16 +2,15 @@
 
 #include <boost/container/small_vector.hpp>
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
 
 #include "config/config.h"
-#include "frontend/dispatch/anteroom.h"
 #include "frontend/dispatch/buffer_size.h"
 #include "frontend/dispatch/fragment_index.h"
 #include "frontend/dispatch/reach.h"
-#include "protocol/indexed_map.h"
 #include "protocol/train_log.h"
 
 namespace trainline {
@@ -22,7 +21,7 @@ namespace trainline {
 // `room()` trains that do not shrink, and more that do. That includes those that are still uncut.
 class FragmentBuffer {
  public:
-  using Fragments = IndexedMap<TrainKey, Fragment>;
+  using Fragments = std::map<TrainKey, Fragment>;
 
   FragmentBuffer(Host& host, const Config& config, TrainLog& log);
 
@@ -35,8 +34,6 @@ class FragmentBuffer {
   std::optional<Reason> make_room(TrainKey train, std::size_t bytes, bool catching_up);
   // Call after `make_room`. Beside their counts, `buffer_s` of trains keep their raw frames.
   SharedTrain keep(EncodedTrain encoded, const Evidence& evidence);
-  // Of a train that travels singly. True if it now waits in the anteroom, and needs no tending yet.
-  bool set_aside(TrainKey train, const SharedTrain& frames);
   // The fragment is then present, or gone if it has only gaps.
   void place(TrainKey block, Contents contents);
   // Of a fragment that is gone, and whose trains are coming after all.
@@ -59,16 +56,11 @@ class FragmentBuffer {
   // The fragments that have a train in common with this block.
   [[nodiscard]] boost::container::small_vector<TrainKey, 2> overlapping(TrainKey block) const;
 
-  // These two call the train in from the anteroom.
   Fragment& expect(TrainKey train);
   Fragment* find(TrainKey train);
-  [[nodiscard]] bool knows(TrainKey train) const {
-    return fragments_.contains(train) || anteroom_.knows(train);
-  }
-  // It has no frames, not even in the anteroom.
+  [[nodiscard]] bool knows(TrainKey train) const { return fragments_.contains(train); }
+  // It has no frames, not even uncut ones.
   [[nodiscard]] bool is_empty() const { return load_.trains == 0; }
-  [[nodiscard]] const Anteroom& anteroom() const { return anteroom_; }
-  // This, `index` and `present` leave the anteroom out.
   [[nodiscard]] const Fragments& all() const { return fragments_; }
 
   // Whoever changes a fragment says so. The dispatcher then looks at it in its next tick.
@@ -79,7 +71,7 @@ class FragmentBuffer {
   void look_again(TrainKey train) { index_.plan_look(train, fragments_.at(train), Instant{}); }
   [[nodiscard]] const FragmentIndex& index() const { return index_; }
 
-  [[nodiscard]] const IndexedMap<TrainKey, Fragment*>& present() { return present_; }
+  [[nodiscard]] const std::map<TrainKey, Fragment*>& present() const { return present_; }
 
   // How long there is room for a new fragment, if trains keep coming and shrink as these have.
   [[nodiscard]] Duration lifetime() const { return time_to_fill(size_.room()); }
@@ -108,7 +100,6 @@ class FragmentBuffer {
   [[nodiscard]] Duration time_to_fill(std::size_t slots) const;
   [[nodiscard]] std::optional<TrainKey> choose_victim(bool catching_up);
   [[nodiscard]] std::optional<TrainKey> choose_held_victim() const;
-  [[nodiscard]] std::optional<TrainKey> or_older_in_anteroom(std::optional<TrainKey> train) const;
   [[nodiscard]] Reason why_shed(Instant since, Reason held_up_by) const;
   [[nodiscard]] Reason why_unsaved(Instant since) const;
   [[nodiscard]] Reason why_refused(bool catching_up) const;
@@ -124,16 +115,14 @@ class FragmentBuffer {
   BufferSize size_;
   std::size_t slot_bytes_;
   std::uint64_t step_;
-  bool has_bunches_;
   double footprint_;  // The running mean.
   Load load_;         // It outlives the trains that count in it.
   Fragments fragments_;
-  IndexedMap<TrainKey, Fragment*> present_;
+  std::map<TrainKey, Fragment*> present_;
   std::set<TrainKey> blocks_;
   std::deque<std::weak_ptr<std::vector<ReadFrame>>> read_;  // Of those, the oldest first.
   std::uint32_t longest_block_ = 0;                         // Of all that there have been.
   FragmentIndex index_;
-  Anteroom anteroom_;
   std::uint64_t overflows_ = 0;
   Instant last_overflow_{};
   Instant late_until_{};

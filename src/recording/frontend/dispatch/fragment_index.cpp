@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kLooksTogether = 8ms;
 
 template <class Key>
-void take_out(std::map<Key, TrainSet>& sets, Key key, TrainKey train) {
+void take_out(std::map<Key, FragmentIndex::Keys>& sets, Key key, TrainKey train) {
   const auto set = sets.find(key);
   set->second.erase(train);
   if (set->second.empty()) sets.erase(set);
@@ -26,7 +26,7 @@ void FragmentIndex::update(TrainKey train, Fragment& fragment) {
   for (std::uint32_t changed = sets ^ std::exchange(listing.sets, sets); changed != 0;
        changed &= changed - 1) {
     const int set = std::countr_zero(changed);
-    (sets >> set & 1U) != 0 ? sets_.at(set).insert(train) : sets_.at(set).erase(train);
+    if (sets_.at(set).erase(train) == 0) sets_.at(set).insert(train);
   }
   const bool is_waiting = (sets >> raw(Group::waiting) & 1U) != 0;
   const KeptTrain::Load own{fragment.contents.kept(), fragment.contents.bytes()};
@@ -34,9 +34,6 @@ void FragmentIndex::update(TrainKey train, Fragment& fragment) {
   waiting_ = {waiting_.trains + listing.waiting.trains - before.trains,
               waiting_.bytes + listing.waiting.bytes - before.bytes};
   list_claimants(train, fragment);
-  if (listing.offered_to) --offers_.at(*listing.offered_to);
-  listing.offered_to = fragment.search.offered_to;
-  if (listing.offered_to) ++offers_[*listing.offered_to];
 
   if (train.count != 0) return;
   const bool was_at_work = listing.is_at_work;
@@ -67,7 +64,7 @@ void FragmentIndex::plan_look(TrainKey train, Fragment& fragment, Instant at) {
 std::vector<TrainKey> FragmentIndex::due_for_a_look(Instant now) const {
   std::vector<TrainKey> due;
   for (auto set = looks_.begin(); set != looks_.end() && set->first <= now; ++set) {
-    std::ranges::copy(set->second.members(), std::back_inserter(due));
+    std::ranges::copy(set->second, std::back_inserter(due));
   }
   if (!std::ranges::is_sorted(due)) std::ranges::sort(due);
   return due;

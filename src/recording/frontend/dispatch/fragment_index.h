@@ -4,19 +4,19 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <string>
+#include <set>
 #include <vector>
 
 #include "frontend/dispatch/fragment.h"
-#include "frontend/dispatch/train_set.h"
 #include "protocol/stretches.h"
 
 namespace trainline {
 
 // Sorts a front-end's fragments by what may have to be done with them, so that nobody walks them
-// all. There are thousands at high train rates.
+// all. A long fault leaves thousands.
 class FragmentIndex {
  public:
+  using Keys = std::set<TrainKey>;
   // Of fragments that are present. They overlap.
   enum class Group : std::uint8_t {
     safe,          // Storage or two builders have it.
@@ -43,21 +43,16 @@ class FragmentIndex {
   // A look may be due a few milliseconds early.
   [[nodiscard]] std::vector<TrainKey> due_for_a_look(Instant now) const;
 
-  [[nodiscard]] const TrainSet& in(Group group) const { return sets_.at(raw(group)); }
-  [[nodiscard]] std::optional<TrainKey> oldest(Group group) const { return in(group).first(); }
+  [[nodiscard]] const Keys& in(Group group) const { return sets_.at(raw(group)); }
+  [[nodiscard]] std::optional<TrainKey> oldest(Group group) const {
+    return in(group).empty() ? std::nullopt : std::optional(*in(group).begin());
+  }
   // `deferred`: their offers have been left to module 0.
-  [[nodiscard]] const TrainSet& in(Plight plight, bool deferred) const {
+  [[nodiscard]] const Keys& in(Plight plight, bool deferred) const {
     return sets_.at(set_of(plight, deferred));
   }
   // In any state, by builder. No set is empty.
-  [[nodiscard]] const std::map<unsigned, TrainSet>& claimed() const { return claimed_; }
-  [[nodiscard]] std::size_t unanswered_offers(unsigned builder) const {
-    return offers_.contains(builder) ? offers_.at(builder) : 0;
-  }
-  // Those that are on offer or claimed, and have yet to enter a builder.
-  [[nodiscard]] std::size_t under_way() const {
-    return in(Group::waiting).size() + in(Group::only_stored).size() - in(Group::untaken).size();
-  }
+  [[nodiscard]] const std::map<unsigned, Keys>& claimed() const { return claimed_; }
   [[nodiscard]] KeptTrain::Load waiting() const { return waiting_; }
   // Of single trains.
   [[nodiscard]] const Stretches<Account>::ByFirst& accounts() const { return accounts_.all(); }
@@ -70,10 +65,9 @@ class FragmentIndex {
   static std::uint32_t sets_of(const Fragment& fragment);
   void list_claimants(TrainKey train, Fragment& fragment);
 
-  std::array<TrainSet, kGroups + 2 * raw(Plight::none)> sets_;
-  std::map<unsigned, TrainSet> claimed_;
-  std::map<unsigned, std::size_t> offers_;
-  std::map<Instant, TrainSet> looks_;
+  std::array<Keys, kGroups + 2 * raw(Plight::none)> sets_;
+  std::map<unsigned, Keys> claimed_;
+  std::map<Instant, Keys> looks_;
   KeptTrain::Load waiting_;
   Stretches<Account> accounts_;
 };

@@ -10,6 +10,16 @@ constexpr double kUnusual = 1.4;
 
 }  // namespace
 
+// A backlog's first offers are made only once in a tick, so with a shorter burst than a renewal,
+// small blocks would never catch up.
+HallPace::HallPace(Host& host, const Config& config)
+    : host_(host),
+      times_(config),
+      period_(config.detector.beat.period),
+      burst_(period_ * times_.block) {
+  if (times_.block > 1 || 2 * period_ <= times_.renewal) burst_ = std::max(burst_, times_.renewal);
+}
+
 void HallPace::note_claim() {
   if (!no_intake_since_) no_intake_since_ = host_.now();
 }

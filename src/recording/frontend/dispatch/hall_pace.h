@@ -12,9 +12,7 @@ namespace trainline {
 // expect; this says what is normal, and so what counts as late.
 class HallPace {
  public:
-  // `burst` is the time between two offers that this front-end makes in a healthy hall.
-  HallPace(Host& host, const Config& config, Duration burst)
-      : host_(host), times_(config), period_(config.detector.beat.period), burst_(burst) {}
+  HallPace(Host& host, const Config& config);
 
   // The detector may be faster than configured.
   void set_period(Duration period) { period_ = period; }
@@ -63,7 +61,7 @@ class HallPace {
   Host& host_;
   ScheduleTimes times_;
   Duration period_;
-  Duration burst_;
+  Duration burst_;  // The beam whose first offers may go out together.
   UsualTime answer_time_;
   UsualTime intake_time_;
   UsualTime storing_time_;

@@ -3,26 +3,17 @@
 #include <algorithm>
 
 namespace trainline {
-namespace {
 
-constexpr std::uint64_t kHarmlessQueue = 64;
-constexpr int kLeasesOfCaution = 3;  // After a slow round.
-
-}  // namespace
-
-QuoteBoard::QuoteBoard(Host& host, const Config& config, const FragmentIndex& fragments)
+QuoteBoard::QuoteBoard(Host& host, const Config& config)
     : host_(host),
-      fragments_(fragments),
       times_(config),
       period_(config.detector.beat.period),
-      step_(config.detector.beat.step),
-      bunch_(times_.bunch) {
+      step_(config.detector.beat.step) {
   set_builders(config.hall.builders);
 }
 
 void QuoteBoard::set_builders(unsigned count) {
   count_ = count;
-  window_ = static_cast<double>(longest_queue() * count);
   if (count > entries_.size()) entries_.resize(count);
 }
 
@@ -45,18 +36,9 @@ void QuoteBoard::note_silence(unsigned builder) {
   entry.offers = 0;
 }
 
-void QuoteBoard::note_offer(unsigned builder, TrainId train) {
-  entries_.at(builder).bunch = first_of_bunch(train);
+void QuoteBoard::note_offer(unsigned builder) {
   ++entries_.at(builder).offers;
   entries_[builder].offered = host_.now();
-}
-
-// Answers are late when the trains under way keep the builder's loop busy, or this one. With a few
-// more, each node would take the other for silent, and the takeovers would add to their work.
-void QuoteBoard::note_answer(unsigned builder, Duration time) {
-  double& cut = entries_.at(builder).cut;
-  cut = std::clamp(cut + (time > times_.takeover / 3 ? 0.5 : -0.25), 0.0,
-                   static_cast<double>(longest_queue() - shortest_queue()));
 }
 
 void QuoteBoard::withdraw_offer(unsigned builder) {
@@ -93,42 +75,6 @@ Duration QuoteBoard::hoped_train_time(Duration keep) const {
   return std::min(enough, quickest().value_or(enough));
 }
 
-// A small train that queues in a builder costs claims at every front-end, and unanswered offers
-// make the builder seem silent. So a new bunch waits here until a builder will soon need it.
-bool QuoteBoard::has_enough_queued(unsigned builder, TrainId train, Duration wait) const {
-  const Entry& entry = entries_[builder];
-  if (bunch_ == 1 || (entry.bunch == first_of_bunch(train) && entry.cut == 0)) return false;
-  const float backlog = silence(builder) < times_.lease ? entry.quote.backlog : 0;
-  const std::size_t queued =
-      static_cast<std::size_t>(backlog) + fragments_.unanswered_offers(builder);
-  return wait > times_.takeover ||
-         queued + static_cast<std::size_t>(entry.cut) >= longest_queue() ||
-         static_cast<double>(fragments_.under_way()) >= window_;
-}
-
-std::size_t QuoteBoard::longest_queue() const { return std::max(2 * bunch_, kHarmlessQueue); }
-std::size_t QuoteBoard::shortest_queue() const { return std::max(bunch_ / 2, kHarmlessQueue); }
-
-// If the fragments under way kept the loop busy for a takeover delay, builders would take this
-// front-end for silent.
-void QuoteBoard::note_round(Duration time, Duration late, bool is_short_of_room) {
-  const auto under_way = static_cast<double>(fragments_.under_way());
-  const auto bunch = static_cast<double>(bunch_);
-  const bool is_slow = late > times_.takeover / 3;
-  if (is_slow && bunch_ > 1) slow_at_ = host_.now();
-  if (is_slow && under_way > 0) {
-    window_ = std::max(std::min(window_, under_way + bunch) / 2, bunch / 2);
-  } else {
-    window_ = std::min(window_ * (1 + to_seconds(time) / to_seconds(times_.takeover)),
-                       static_cast<double>(longest_queue() * count_));
-  }
-  // The other front-ends are then as busy, and one may be a little slower. All that is under way
-  // would queue there, and builders would take its link for a slow one and leave its module out.
-  if (is_short_of_room && host_.now() - slow_at_ < kLeasesOfCaution * times_.lease) {
-    window_ = std::min(window_, bunch);
-  }
-}
-
 std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragment& fragment,
                                                      Purpose purpose, Duration keep,
                                                      bool wary) const {
@@ -142,12 +88,6 @@ std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragme
   const bool is_copy = purpose == Purpose::copy;
   const Quote::Room needed = is_copy ? Quote::Room::for_a_copy_too : Quote::Room::for_a_train;
   const Route order = route(train);
-
-  // A train that is taken over has had its turn. But one that two builders hold is in no hurry.
-  const bool may_wait = fragment.claimants.empty() || fragment.holders() > 1;
-  const auto must_wait = [&](unsigned builder, Duration wait) {
-    return may_wait && has_enough_queued(builder, train, wait);
-  };
 
   std::vector<Bid> bids;
   std::optional<Choice> last_resort;
@@ -172,7 +112,7 @@ std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragme
       return std::max(quoted - (now - entry.quoted), 0ns) + train_time * offers;
     };
     if (now < entry.shunned_until) {
-      if (!last_resort && !must_wait(builder, 0ns)) last_resort = Choice{builder, train_time};
+      if (!last_resort) last_resort = Choice{builder, train_time};
       continue;
     }
     if (now < entry.resting_until || quote.room < needed) continue;
@@ -180,7 +120,6 @@ std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragme
     const Duration wait = time_for(quote.backlog);
     const Duration finish = wait + train_time;
     if (wait > times_.renewal && (is_copy || finish > keep)) continue;
-    if (must_wait(builder, wait)) continue;
     // What a blocked builder has yet to store is not moving, and says nothing of its links.
     const Duration cost =
         quote.blocked ? finish + times_.lease : time_for(quote.unstored) + train_time;

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <algorithm>
 #include <optional>
 #include <vector>
 
-#include "frontend/dispatch/fragment_index.h"
+#include "frontend/dispatch/fragment.h"
 #include "frontend/dispatch/routing.h"
 #include "protocol/node.h"
 #include "protocol/schedule_times.h"
@@ -28,7 +27,7 @@ class QuoteBoard {
     Duration soonest{};  // The same for the quickest builder, which is at most a little sooner.
   };
 
-  QuoteBoard(Host& host, const Config& config, const FragmentIndex& fragments);
+  QuoteBoard(Host& host, const Config& config);
 
   // Front-ends may disagree on this for a while, which costs only second attempts.
   void set_builders(unsigned count);
@@ -39,38 +38,15 @@ class QuoteBoard {
   void note_silence(unsigned builder);
   // It has said something, if only about a train that is long closed.
   void note_word(unsigned builder) { entries_.at(builder).shunned_until = {}; }
-  void note_offer(unsigned builder, TrainId train);
-  // It has claimed a train so long after the offer.
-  void note_answer(unsigned builder, Duration time);
+  void note_offer(unsigned builder);
   void withdraw_offer(unsigned builder);
   void note_link(unsigned builder);
-  // This front-end's own loop took so long to come round, and was `late` by a part of that.
-  void note_round(Duration time, Duration late, bool is_short_of_room);
 
-  // Small trains have lately kept the loop from coming round, so builders' words may be unread.
-  [[nodiscard]] bool is_loop_slow() const { return host_.now() - slow_at_ < times_.lease; }
-
-  // Small trains that come quickly are routed and offered in bunches, so that their messages share
-  // packets and wake-ups.
-  //
   // Blocks take turns by their cell and their offset in it. By the cell alone, the short blocks of
   // slow triggers would all go to one builder.
   [[nodiscard]] Route route(TrainId train) const {
     const std::uint64_t number = raw(train) / step_;
-    return {TrainId{number / bunch_ / times_.block + number % times_.block}, count_};
-  }
-  // The beam whose first offers may go out together. A front-end makes those of a backlog only once
-  // in a tick, so with less than this, small blocks would never catch up.
-  [[nodiscard]] Duration bunch_time() const {
-    const Duration time = period_ * static_cast<Duration::rep>(bunch_ * times_.block);
-    return times_.block > 1 ? std::max(time, times_.renewal) : time;
-  }
-  [[nodiscard]] TrainId first_of_bunch(TrainId train) const {
-    return train - raw(train) % (step_ * bunch_);
-  }
-  // The time from this train's trigger to that of the last in its bunch.
-  [[nodiscard]] Duration until_bunch_ends(TrainId train) const {
-    return period_ * static_cast<Duration::rep>(bunch_ - 1 - raw(train) / step_ % bunch_);
+    return {TrainId{number / times_.block + number % times_.block}, count_};
   }
 
   // The shortest time for a train that any builder has quoted lately.
@@ -93,24 +69,15 @@ class QuoteBoard {
     Instant resting_until{};  // It has just declined.
     Instant shunned_until{};  // It is silent, and gets an offer only if there is nobody else.
     unsigned offers = 0;      // Since its quote.
-    TrainId bunch{};          // Of the last offer.
-    double cut = 0;           // By so many trains its queue is kept shorter, for answering late.
   };
 
   [[nodiscard]] Duration hoped_train_time(Duration keep) const;
-  [[nodiscard]] std::size_t longest_queue() const;
-  [[nodiscard]] std::size_t shortest_queue() const;
-  [[nodiscard]] bool has_enough_queued(unsigned builder, TrainId train, Duration wait) const;
 
   Host& host_;
-  const FragmentIndex& fragments_;
   ScheduleTimes times_;
   Duration period_;
   std::uint64_t step_;
-  std::uint64_t bunch_;
   unsigned count_ = 0;
-  Instant slow_at_{};
-  double window_ = 0;           // How many fragments may be under way before a bunch must wait.
   std::vector<Entry> entries_;  // Never shrinks, as fragments may name a builder that has left.
 };
 

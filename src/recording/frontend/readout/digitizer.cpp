@@ -684,7 +684,7 @@ bool Digitizer::is_on_its_way(TrainKey train) const {
 }
 
 std::set<TrainKey> Digitizer::on_their_way() const {
-  const std::vector<TrainKey> encoding = encoding_.trains().members();
+  const std::set<TrainKey>& encoding = encoding_.trains();
   std::set<TrainKey> trains(encoding.begin(), encoding.end());
   for (const auto& [train, held] : probation_.held()) trains.insert(train);
   return trains;

@@ -16,7 +16,7 @@ constexpr Duration kWaitForSameCore = 25ms;
 
 void EncodingQueue::add(TrainKey train, std::vector<ReadFrame> frames, const Evidence& evidence) {
   check(!frames.empty() && !keys_.contains(train), "a train has frames, and is encoded once");
-  keys_.insert(train);
+  keys_.insert(keys_.end(), train);
   waiting_.push_back(std::make_shared<Train>(train, std::move(frames), evidence, host_.now()));
 }
 

@@ -4,9 +4,9 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
-#include "frontend/dispatch/train_set.h"
 #include "processing/module/module_encoder.h"
 #include "protocol/node.h"
 
@@ -36,7 +36,7 @@ class EncodingQueue {
   // Drops the oldest train that no job has begun on, if more than `most` wait for that.
   std::optional<TrainKey> shed_beyond(std::size_t most);
 
-  [[nodiscard]] const TrainSet& trains() const { return keys_; }
+  [[nodiscard]] const std::set<TrainKey>& trains() const { return keys_; }
 
  private:
   struct Train {
@@ -68,7 +68,7 @@ class EncodingQueue {
   Hooks hooks_;
   std::deque<std::shared_ptr<Train>> waiting_;
   std::deque<std::shared_ptr<Train>> begun_;  // Only the last can have frames that are in no job.
-  TrainSet keys_;                             // Of both.
+  std::set<TrainKey> keys_;                             // Of both.
   int jobs_ = 0;
   std::size_t bytes_in_jobs_ = 0;
 };

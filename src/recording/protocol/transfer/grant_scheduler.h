@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "config/config.h"
-#include "protocol/indexed_map.h"
+#include "protocol/hash_map.h"
 #include "protocol/node.h"
 #include "protocol/transfer/port_credit.h"
 #include "protocol/transfer/repair_budget.h"

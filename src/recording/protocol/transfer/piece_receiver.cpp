@@ -73,7 +73,7 @@ void PieceReceiver::on_link(NodeId peer, bool up) {
 
 std::vector<PieceReceiver::Id> PieceReceiver::transfers_from(NodeId sender) const {
   std::vector<Id> ids;
-  for (auto it = transfers_.ordered().lower_bound({{}, sender});
+  for (auto it = transfers_.lower_bound({{}, sender});
        it != transfers_.end() && it->first.second == sender; ++it) {
     ids.push_back(it->first);
   }
@@ -176,7 +176,7 @@ void PieceReceiver::receive(NodeId from, const PieceOffer& offer) {
     refuse(id);
     return;
   }
-  Transfer& transfer = transfers_.try_emplace(id).first;
+  Transfer& transfer = transfers_[id];
   // A sender that is asked twice begins again, and may have dropped what was granted beyond this.
   // Were those bytes still owed, it would count as silent, and be granted nothing ever after.
   if (size < transfer.offer.info.digest.size && !transfer.is_summing) {
@@ -267,19 +267,20 @@ void PieceReceiver::sum_aside(const Id& id, Transfer& transfer) {
   host_.offload(
       Host::Pool::read, [bytes, crc] { *crc = crc32c(bytes.span()); },
       [this, id, bytes, crc](const std::exception_ptr& /*none*/) {
-        Transfer* found = transfers_.find(id);
-        if (found == nullptr || found->buffer.data() != bytes.data()) return;
-        found->is_summing = false;
-        found->received.crc = *crc;
-        found->summed = bytes.size();
-        advance(id, *found);
+        const auto found = transfers_.find(id);
+        if (found == transfers_.end() || found->second.buffer.data() != bytes.data()) return;
+        Transfer& summed = found->second;
+        summed.is_summing = false;
+        summed.received.crc = *crc;
+        summed.summed = bytes.size();
+        advance(id, summed);
         grant();
       });
 }
 
 void PieceReceiver::end(Id id, std::optional<Piece> piece) {
-  if (const Transfer* ended = transfers_.find(id); ended != nullptr && ended->check) {
-    checks_.erase(*ended->check);
+  if (const auto ended = transfers_.find(id); ended != transfers_.end() && ended->second.check) {
+    checks_.erase(*ended->second.check);
   }
   transfers_.erase(id);
   waiting_.at(kind_of(id.first)).erase(id);

@@ -98,7 +98,7 @@ class PieceReceiver {
   using Reserved = std::array<std::atomic<std::uint64_t>, 2>;
   std::shared_ptr<Reserved> reserved_;
   std::map<Role, Handler> handlers_;
-  IndexedMap<Id, Transfer, BySender> transfers_;
+  std::map<Id, Transfer, BySender> transfers_;
   Checks checks_;                        // Of whether a transfer stands still.
   std::array<std::set<Id>, 2> waiting_;  // By kind.
   std::map<NodeId, Sender> senders_;
