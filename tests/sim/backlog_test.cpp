@@ -1,6 +1,5 @@
 // What a front-end sends when it wakes from a long pause at a high rate.
 
-
 #include <memory>
 #include <utility>
 

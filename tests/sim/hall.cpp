@@ -44,7 +44,8 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
 
 Plan with_blocks(Plan plan) {
   HallConfig& hall = plan.config.hall;
-  if (hall.block_trains == 1 && !plan.travels_singly) hall.block_trains = block_trains_for(plan.config);
+  if (hall.block_trains == 1 && !plan.travels_singly)
+    hall.block_trains = block_trains_for(plan.config);
   hall.trains_per_file = in_whole_blocks(hall.trains_per_file, hall.block_trains);
   return plan;
 }

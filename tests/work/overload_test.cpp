@@ -27,7 +27,8 @@ class SlowProcessors : public Script {
       double bytes = 0;
       if (const auto* pull = std::get_if<Pull>(&message)) bytes = pull->size;
       if (const auto* pull = std::get_if<PiecePull>(&message)) bytes = pull->size;
-      for (const NodeId end : {from, to}) uncounted_[end] += kBlocksForAMessage + kBlocksForAByte * byte_stands_for * bytes;
+      for (const NodeId end : {from, to})
+        uncounted_[end] += kBlocksForAMessage + kBlocksForAByte * byte_stands_for * bytes;
       return 0ns;
     };
     hall.wait(1500ms);

@@ -23,7 +23,8 @@ inline unsigned block_trains_for(const Config& config) {
       std::min(kMostModuleBytes, held / kFewestHeld) / detector.shape.fragment_bytes(),
       kMostBlockTrains);
   unsigned trains = 1;
-  while (detector.beat.period * trains < kShortest && 2 * std::uint64_t{trains} <= most) trains *= 2;
+  while (detector.beat.period * trains < kShortest && 2 * std::uint64_t{trains} <= most)
+    trains *= 2;
   return trains;
 }
 

@@ -69,8 +69,7 @@ std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
     const std::size_t rows = parity_rows(run, StorageSet::first(run.storage));
     const std::size_t affordable =
         config.hall.builder_memory_bytes / ((shape.modules + rows) * largest);
-    const std::size_t trains =
-        std::min(affordable, has_own_host ? kTrainsOnOwnHost : 1);
+    const std::size_t trains = std::min(affordable, has_own_host ? kTrainsOnOwnHost : 1);
     for (std::size_t train = 0; train < trains; ++train) {
       all.push_back({shape.modules, largest, ready});
       all.push_back({rows, largest, ready});
@@ -79,8 +78,9 @@ std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
     const std::size_t affordable = config.hall.storage_memory_bytes / largest;
     // A buffer's time of the beam is the most that front-ends could send at once.
     const std::size_t needed =
-        has_own_host ? std::max(kPiecesOnSharedHost, config.detector.slots() / block * shape.modules)
-                     : kPiecesOnSharedHost;
+        has_own_host
+            ? std::max(kPiecesOnSharedHost, config.detector.slots() / block * shape.modules)
+            : kPiecesOnSharedHost;
     all.push_back({std::min(needed, affordable), largest, ready, Bytes::Use::direct_io});
   }
   return all;

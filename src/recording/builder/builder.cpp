@@ -18,7 +18,7 @@ constexpr Duration kStalledAfter = 3s;
 constexpr unsigned kStalledAfterTrains = 3;
 constexpr Duration kStalledFor = 10s;
 constexpr std::size_t kOfferWindow = 512;  // The pieces on offer to one storage node.
-constexpr Duration kMostEarly = 5s;  // A clock that gives IDs from further ahead is wrong.
+constexpr Duration kMostEarly = 5s;        // A clock that gives IDs from further ahead is wrong.
 
 // A front-end that cannot hear this builder goes on sending these, and serves no pull.
 bool is_unprompted(const Message& message) {
@@ -506,8 +506,7 @@ void Builder::follow_tuning() {
 
 void Builder::drop_closed(CatalogChange change) {
   verdicts_.remove_closed(change);
-  for (const TrainKey train : closed_among(attempts_.all(), mirror_.catalog(), change))
-    drop(train);
+  for (const TrainKey train : closed_among(attempts_.all(), mirror_.catalog(), change)) drop(train);
 }
 
 bool Builder::can_build(const Run& run, TrainKey train) {

@@ -43,7 +43,9 @@ double IntakeBrake::ahead(std::size_t storing) const {
   return std::max(0.0, static_cast<double>(storing) - std::max(tolerated_, harmless()));
 }
 
-double IntakeBrake::harmless() const { return std::max(kHarmlessLine / block_trains_, kShortestLine); }
+double IntakeBrake::harmless() const {
+  return std::max(kHarmlessLine / block_trains_, kShortestLine);
+}
 
 bool IntakeBrake::is_on() const { return is_saturated_ && host_.now() - stored_at_ < times_.lease; }
 

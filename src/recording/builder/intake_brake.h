@@ -18,7 +18,8 @@ class IntakeBrake {
  public:
   IntakeBrake(Host& host, const ScheduleTimes& times) : host_(host), times_(times) {}
 
-  // `storing` trains have been taken in and are not stored, and `backlog` are ready to be pulled. The next tick is due after `wait`.
+  // `storing` trains have been taken in and are not stored, and `backlog` are ready to be pulled.
+  // The next tick is due after `wait`.
   void on_tick(std::size_t storing, double backlog, Duration wait);
   // No tick is due for now.
   void on_rest() { tick_due_ = Instant::max(); }

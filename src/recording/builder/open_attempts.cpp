@@ -40,8 +40,7 @@ void set_member(auto& set, const auto& key, bool was_in, bool is_in) {
 }  // namespace
 
 OpenAttempts::OpenAttempts(const Config& config)
-    :       keep_(config.detector.buffer),
-      step_(config.detector.beat.step) {}
+    : keep_(config.detector.buffer), step_(config.detector.beat.step) {}
 
 Attempt& OpenAttempts::add(TrainKey train, Attempt attempt, std::uint64_t memory) {
   all_.try_emplace(train, Open{std::move(attempt), memory});
@@ -151,7 +150,8 @@ void OpenAttempts::report(std::vector<TrainSpan>& spans) const {
   const std::size_t others = spans.size();
   for (const TrainKey block : all_ | std::views::keys) {
     const TrainId last = block.train + (std::max(block.count, 1U) - 1) * step_;
-    if (spans.size() == others || block.train < spans.back().first || spans.back().last + step_ < block.train) {
+    if (spans.size() == others || block.train < spans.back().first ||
+        spans.back().last + step_ < block.train) {
       spans.push_back({block.train, last});
     }
     spans.back().last = std::max(spans.back().last, last);

@@ -69,7 +69,8 @@ Bytes encode_index(const PieceIndex& index);
 Bytes cut_piece(const Bytes& piece, PieceIndex& index, std::span<const std::uint32_t> positions,
                 std::string_view annex = {});
 
-// A new piece with the frames of the train at this offset of a block, as if it had travelled singly.
+// A new piece with the frames of the train at this offset of a block, as if it had travelled
+// singly.
 Bytes piece_of_train(const Bytes& block, const PieceIndex& index, std::uint32_t offset);
 
 // Compresses and checksums one frame after another. A front-end uses module/module_encoder.h.

@@ -1,6 +1,5 @@
 #pragma once
 
-
 #include "config/config.h"
 
 namespace trainline {

@@ -156,11 +156,13 @@ struct Job : std::enable_shared_from_this<Job> {
   void open_next_range(const Run& run) {
     const RangeKey range{dark_run, next_range++};
     reader.ledger(
-        run, range.index, [self = shared_from_this(), step = run.step()](const std::optional<LedgerBlock>& ledger) {
+        run, range.index,
+        [self = shared_from_this(), step = run.step()](const std::optional<LedgerBlock>& ledger) {
           if (!ledger) return self->done(std::nullopt);
-          std::ranges::copy_if(rows_of(*ledger, step), std::back_inserter(self->due), [&](const LedgerRow& it) {
-            return it.good().contains(self->module) && (self->reads_all || self->is_next_due());
-          });
+          std::ranges::copy_if(
+              rows_of(*ledger, step), std::back_inserter(self->due), [&](const LedgerRow& it) {
+                return it.good().contains(self->module) && (self->reads_all || self->is_next_due());
+              });
           std::ranges::reverse(self->due);
           self->range_ledger = *ledger;
           self->survey.reset();
@@ -178,12 +180,15 @@ struct Job : std::enable_shared_from_this<Job> {
     const Run* run = catalog.find(dark_run);
     if (run == nullptr || run->deleted) return done(std::nullopt);
     reader.ledger(*run, range.index,
-                  [self = shared_from_this(), range, step = run->step()](const std::optional<LedgerBlock>& ledger) {
+                  [self = shared_from_this(), range,
+                   step = run->step()](const std::optional<LedgerBlock>& ledger) {
                     if (!ledger) return self->done(std::nullopt);
-const LedgerRows rows = rows_of(*ledger, step);
-for (const LedgerRow& row : rows | std::views::reverse) {
-  if (row.good().contains(self->module)) return self->read_last_exposure(range, verdict_of(row, *ledger), row.offset);
-}
+                    const LedgerRows rows = rows_of(*ledger, step);
+                    for (const LedgerRow& row : rows | std::views::reverse) {
+                      if (row.good().contains(self->module))
+                        return self->read_last_exposure(range, verdict_of(row, *ledger),
+                                                        row.offset);
+                    }
                     if (range.index == 0) return self->done(std::nullopt);
                     self->find_last_exposure({range.run, range.index - 1});
                   });
@@ -254,7 +259,9 @@ for (const LedgerRow& row : rows | std::views::reverse) {
     const auto on_got = [self](const std::optional<RangeReader::Pieces>& got) {
       if (!got) return self->survey ? self->done(std::nullopt) : self->ask_all_nodes();
       const Bytes& piece = got->begin()->second.bytes;
-      self->block = {self->due.back().key({self->dark_run, self->next_range - 1}, module_part(self->module)), piece, read_piece_index(piece.span(), piece.size())};
+      self->block = {
+          self->due.back().key({self->dark_run, self->next_range - 1}, module_part(self->module)),
+          piece, read_piece_index(piece.span(), piece.size())};
       self->advance();
     };
     if (survey) return reader.gather(survey, verdict, {part}, on_got);
@@ -422,7 +429,8 @@ std::uint64_t trains_to_read(const Run& dark) {
 
 std::uint64_t memory_to_calibrate(const Run& dark) {
   return dark.stored_bytes / dark.settings.shape.modules /
-         std::max<std::uint64_t>(dark.tally.total(), 1) * (trains_to_read(dark) + dark.settings.block_trains);
+         std::max<std::uint64_t>(dark.tally.total(), 1) *
+         (trains_to_read(dark) + dark.settings.block_trains);
 }
 
 bool is_beyond_calibrating(const Catalog& catalog, RunId dark_run, unsigned module) {

@@ -344,7 +344,8 @@ void Storage::take(NodeId builder, Piece piece) {
   }
   spare_.note_beam(piece.bytes.size());
   const Duration linger = std::min(kLinger, config_.recovery.takeover / 10);
-  const bool lingers = is_track(key.range.run) && config_.detector.beat.period * kFewestToLingerFor <= linger &&
+  const bool lingers = is_track(key.range.run) &&
+                       config_.detector.beat.period * kFewestToLingerFor <= linger &&
                        receiver_.reserved_bytes() < config_.hall.storage_memory_bytes / 2;
   store_.store(
       std::move(piece),

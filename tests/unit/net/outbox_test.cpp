@@ -24,7 +24,8 @@ TEST(Outbox, SendsAPayloadThatIsReusedAtOnceUnchanged) {
   const auto reuse = [&memory](std::byte* /*data*/) { std::ranges::fill(memory, std::byte{2}); };
 
   Outbox outbox;
-  ASSERT_TRUE(outbox.push({.payload = Bytes({memory.data(), reuse}, memory.size()), .checked = true}));
+  ASSERT_TRUE(
+      outbox.push({.payload = Bytes({memory.data(), reuse}, memory.size()), .checked = true}));
   ASSERT_FALSE(outbox.write_some(sender.get()));
   ASSERT_EQ(memory.front(), std::byte{2});
 

@@ -135,7 +135,7 @@ class Dispatcher {
   Instant others_offered_at_{};  // and when.
   // When the newest attempt that has taken its train in began, by how many modules it got.
   std::map<unsigned, Instant> newest_entered_;
-  std::map<unsigned, Hearing> hearing_;   // By builder, as its claims were last told.
+  std::map<unsigned, Hearing> hearing_;  // By builder, as its claims were last told.
   Instant catalog_failed_at_{};
   std::uint64_t takeovers_ = 0;
   std::uint64_t copies_ = 0;

@@ -68,7 +68,7 @@ class EncodingQueue {
   Hooks hooks_;
   std::deque<std::shared_ptr<Train>> waiting_;
   std::deque<std::shared_ptr<Train>> begun_;  // Only the last can have frames that are in no job.
-  std::set<TrainKey> keys_;                             // Of both.
+  std::set<TrainKey> keys_;                   // Of both.
   int jobs_ = 0;
   std::size_t bytes_in_jobs_ = 0;
 };
