@@ -77,6 +77,25 @@ constexpr NodeId builder_node(unsigned index) { return {Role::builder, index}; }
 constexpr NodeId storage_node(unsigned index) { return {Role::storage, index}; }
 constexpr NodeId control_node(unsigned index) { return {Role::control, index}; }
 
+// Each front-end and builder serves one detector. Those of the hall's first further detector are
+// numbered from 1000, and so on. They number each other from 0 (protocol/detector_node.h).
+inline constexpr std::uint32_t kNodesPerDetector = 1000;
+inline constexpr unsigned kMostFurtherDetectors = 8;
+
+constexpr bool serves_one_detector(Role role) {
+  return role == Role::frontend || role == Role::builder;
+}
+// The detector's number. It is 0 for the main one, and for a node that serves all.
+constexpr unsigned detector_of(NodeId node) {
+  return serves_one_detector(node.role) ? node.index / kNodesPerDetector : 0;
+}
+constexpr NodeId within_detector(NodeId node) {
+  return {node.role, node.index - detector_of(node) * kNodesPerDetector};
+}
+constexpr NodeId within_hall(NodeId node, unsigned detector) {
+  return {node.role, node.index + (serves_one_detector(node.role) ? detector * kNodesPerDetector : 0)};
+}
+
 std::string_view role_name(Role role);  // "frontend", "device-server"
 std::string node_name(NodeId node);     // "builder-7"
 std::vector<std::string> node_names(const std::vector<NodeId>& nodes);

@@ -75,7 +75,9 @@ void Roster::settle() {
 }
 
 unsigned Roster::count(Role role) const {
-  return std::ranges::count(members | std::views::keys, role, &NodeId::role);
+  return std::ranges::count_if(members | std::views::keys, [role](NodeId node) {
+    return node.role == role && detector_of(node) == 0;
+  });
 }
 
 Duty Roster::duty_of(NodeId node) const {

@@ -30,7 +30,11 @@ enum class Compression : std::uint8_t {
   bslz4,    // Its filter 32008: bitshuffle and LZ4.
 };
 
-// The size and kind of the detector's frames.
+// 0 for the main detector. A further one's follows from its name, so that its constants and its
+// tuning stay its own when the configuration's order changes.
+enum class DetectorId : std::uint32_t {};
+
+// The size and kind of a detector's frames.
 struct Shape {
   std::uint32_t modules = 16;
   std::uint32_t frames = 352;  // In one train.
@@ -40,6 +44,7 @@ struct Shape {
   PixelType pixel = PixelType::uint16;
   bool counts_photons = false;  // The values are photons already.
   Compression compression = Compression::deflate;
+  DetectorId detector{};  // So two detectors never have equal shapes, and share no constants.
 
   // Only such frames have dark runs and corrections. Others are stored as they come.
   [[nodiscard]] bool takes_constants() const {

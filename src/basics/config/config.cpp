@@ -44,12 +44,13 @@ std::uint32_t recording_fingerprint(const std::vector<DeviceGroup>& groups) {
   return sum;
 }
 
-unsigned Config::count(Role role) const {
+unsigned Config::count(Role role, unsigned of_detector) const {
+  if (of_detector >= detectors()) return 0;
   switch (role) {
     case Role::frontend:
-      return detector.shape.modules;
+      return detector_numbered(of_detector).shape.modules;
     case Role::builder:
-      return hall.builders;
+      return of_detector == 0 ? hall.builders : further[of_detector - 1].builders;
     case Role::storage:
       return hall.storage;
     case Role::control:
@@ -66,13 +67,40 @@ std::vector<NodeId> Config::nodes() const {
   std::vector<NodeId> all;
   for (const Role role :
        {Role::control, Role::storage, Role::builder, Role::frontend, Role::device_server}) {
-    for (unsigned index = 0; index < count(role); ++index) all.push_back({role, index});
+    for (unsigned number = 0; number < (serves_one_detector(role) ? detectors() : 1); ++number) {
+      for (unsigned index = 0; index < count(role, number); ++index) {
+        all.push_back(within_hall({role, index}, number));
+      }
+    }
   }
   return all;
 }
 
+Config Config::view_of(unsigned number) const {
+  Config view = *this;
+  view.further.clear();
+  view.hosts.clear();
+  for (const auto& [node, host] : hosts) {
+    if (!serves_one_detector(node.role) || detector_of(node) == number) {
+      view.hosts[within_detector(node)] = host;
+    }
+  }
+  if (number == 0) return view;
+  const FurtherDetector& own = further.at(number - 1);
+  view.detector_number = number;
+  view.detector = own.detector;
+  view.geometry = own.geometry;
+  view.processing = own.processing;
+  view.hall.builders = own.builders;
+  view.hall.trains_per_file = own.trains_per_file;
+  view.hall.block_trains = own.block_trains;
+  view.devices.clear();
+  view.sources.clear();
+  return view;
+}
+
 std::filesystem::path Config::node_dir(NodeId node) const {
-  return hall.data_dir / node_name(node);
+  return hall.data_dir / name_of(node);
 }
 
 }  // namespace trainline

@@ -48,6 +48,17 @@ bool is_recorded(const DeviceGroup& group);
 // Equal for lists that record the same values, and 0 for one that records none.
 std::uint32_t recording_fingerprint(const std::vector<DeviceGroup>& groups);
 
+// One of the [[sources]] that has front-ends and builders of its own.
+struct FurtherDetector {
+  DetectorConfig detector;
+  std::optional<Geometry> geometry;
+  ProcessingConfig processing;
+  unsigned builders = 2;
+  unsigned trains_per_file = 256;
+  unsigned block_trains = 1;
+  bool required = false;  // A train that lacks it is partial.
+};
+
 struct RosterBoard;
 
 struct Config {
@@ -65,9 +76,24 @@ struct Config {
   std::vector<SourceSpec> sources;
   std::shared_ptr<RosterBoard> roster_board;  // See roster.h. Null unless it came from a file.
   unsigned roster_revision = 0;
+  std::vector<FurtherDetector> further;  // Detectors number 1, 2 and so on.
+  unsigned detector_number = 0;          // In a view, whose it is.
 
-  [[nodiscard]] unsigned count(Role role) const;
-  [[nodiscard]] bool has(NodeId node) const { return node.index < count(node.role); }
+  // With front-ends and builders, those of one detector.
+  [[nodiscard]] unsigned count(Role role, unsigned of_detector = 0) const;
+  [[nodiscard]] bool has(NodeId node) const {
+    return within_detector(node).index < count(node.role, detector_of(node));
+  }
+  [[nodiscard]] unsigned detectors() const { return further.size() + 1; }
+  [[nodiscard]] const DetectorConfig& detector_numbered(unsigned number) const {
+    return number == 0 ? detector : further.at(number - 1).detector;
+  }
+  // The hall as if it had only this detector, whose nodes are numbered from 0. It names no ports.
+  [[nodiscard]] Config view_of(unsigned number) const;
+  // The name that the whole hall has for a node of this view.
+  [[nodiscard]] std::string name_of(NodeId node) const {
+    return node_name(within_hall(node, detector_number));
+  }
   [[nodiscard]] std::vector<NodeId> nodes() const;
   [[nodiscard]] std::filesystem::path node_dir(NodeId node) const;
 };

@@ -26,6 +26,12 @@ using OldCatalog = std::shared_ptr<const v4::Catalog>;
 // of the log in etcd, so every node that has applied entry n holds the same catalog.
 class Catalog {
  public:
+  // Of a further detector, as State has them of the main one.
+  struct Tunings {
+    std::vector<Tuning> tunings;
+    TrainId cancelled_tuning{};
+    std::set<TrainId> named_trains;
+  };
   struct State {
     std::uint64_t identity = 0;  // Changes as each epoch is called, and as it begins.
     std::uint64_t index = 0;     // How many entries have been applied.
@@ -50,6 +56,7 @@ class Catalog {
     Epoch promised{};                            // Only in a storage node's copy.
     std::map<std::uint32_t, Epoch> written_off;  // By storage node: its folders of earlier epochs.
     std::uint64_t last_order = 0;                // See BeginEpoch.
+    std::map<DetectorId, Tunings> further_tunings;
   };
   // Told of each command that took effect, and of each barrier. A verdict comes as it was trimmed.
   using Observer = std::function<void(const Command&)>;
@@ -103,7 +110,14 @@ class Catalog {
   [[nodiscard]] const std::set<RunId>& open_runs() const {
     return index_.in(RunIndex::Group::open);
   }
-  // Those, and the tracks that are so (tracks.h).
+  // Those for the main detector, and for a further one its tracks that are so (tracks.h).
+  [[nodiscard]] const std::set<RunId>& open_runs(DetectorId detector) const {
+    return index_.open_of(detector);
+  }
+  [[nodiscard]] const std::set<RunId>& open_runs_of_all_detectors() const {
+    return index_.in(RunIndex::Group::open_with_detectors);
+  }
+  // With the tracks of programs too.
   [[nodiscard]] const std::set<RunId>& open_runs_and_tracks() const {
     return index_.in(RunIndex::Group::open_with_tracks);
   }
@@ -111,15 +125,16 @@ class Catalog {
   [[nodiscard]] std::vector<std::reference_wrapper<const Run>> runs(RunIndex::Group group) const;
   [[nodiscard]] bool is_indexed_rightly() const { return index_ == RunIndex(state_.runs); }
 
-  [[nodiscard]] const Tuning& tuning_at(TrainId train, TrainId horizon = kNoHorizon) const;
-  [[nodiscard]] const std::vector<Tuning>& tunings() const { return state_.tunings; }
-  [[nodiscard]] const Tuning& newest_tuning() const {
-    return trainline::tuning_at(state_.tunings, kNoHorizon);
+  [[nodiscard]] const Tuning& tuning_at(TrainId train, TrainId horizon = kNoHorizon,
+                                        DetectorId detector = {}) const;
+  [[nodiscard]] const std::vector<Tuning>& tunings(DetectorId detector = {}) const;
+  [[nodiscard]] const Tuning& newest_tuning(DetectorId detector = {}) const {
+    return trainline::tuning_at(tunings(detector), kNoHorizon);
   }
   // The first train from which a Retune can still take effect.
-  [[nodiscard]] TrainId retunable_from(TrainId horizon) const;
+  [[nodiscard]] TrainId retunable_from(TrainId horizon, DetectorId detector = {}) const;
 
-  [[nodiscard]] TrainId cancelled_tuning() const { return state_.cancelled_tuning; }
+  [[nodiscard]] TrainId cancelled_tuning(DetectorId detector = {}) const;
   [[nodiscard]] bool would_change(const FollowIds& command) const;
 
   [[nodiscard]] const Roster& roster() const { return state_.roster; }
@@ -185,9 +200,12 @@ class Catalog {
 
   bool lower_end(Run& run, TrainId last, EndCause cause);
   [[nodiscard]] bool is_spent(std::uint64_t request) const;
-  void forget_tunings_beyond(TrainId horizon);
-  void note_reached(TrainId train);
-  [[nodiscard]] std::size_t tunings_due(TrainId now) const;
+  [[nodiscard]] bool has_its_constants(const RunSettings& settings, bool checks_renewal) const;
+  void prepare_tunings(const StartRun& start, const RunSettings& settings);
+  void take_tunings(Run& run) const;
+  void mark_deleted(Run& run, bool has_uid);
+  void forget_tunings_beyond(TrainId horizon, DetectorId detector);
+  void note_reached(TrainId train, DetectorId detector);
   Run* live_run(RunId run);
   Placement* find_placement(RangeKey range);
   void close_what_is_decided(Run& run, TrainId train);

@@ -33,6 +33,7 @@ enum class Reason : std::uint8_t {
   sender_silent,  // No such program was in reach, or it fell silent before the train was saved.
   sender_full,    // It had no memory left for the train.
   doubtful_id,    // What it handed in may be of another trigger with the same ID.
+  source_missing,  // A required source lacks the train. Clients find that, and no verdict has it.
 };
 
 }  // namespace trainline

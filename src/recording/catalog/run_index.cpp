@@ -34,9 +34,19 @@ void RunIndex::update(const Run& run) {
   list(Group::open_with_tracks, is_open);
   list(Group::exporting,
        std::ranges::count(run.exports, Export::State::writing, &Export::state) != 0);
-  if (is_track(run.id)) return;
-  list(Group::open, is_open);
+  if (run.settings.source) return;
+  list(Group::open_with_detectors, is_open);
   list(Group::dark, run.settings.dark);
+  if (is_track(run.id)) {
+    std::set<RunId>& open = open_tracks_[run.settings.shape.detector];
+    if (is_open) {
+      open.insert(run.id);
+    } else {
+      open.erase(run.id);
+    }
+    return;
+  }
+  list(Group::open, is_open);
   list(Group::unread,
        !run.deleted && run.contains(run.unread) &&
            !(run.all_decided() && run.is_placed(run.range_of(run.newest_decided).index)));
@@ -47,6 +57,13 @@ void RunIndex::update(const Run& run) {
   if (!is_new && known->second == end) return;
   by_end_.erase({std::exchange(known->second, end), run.id});
   by_end_.emplace(end, run.id);
+}
+
+const std::set<RunId>& RunIndex::open_of(DetectorId detector) const {
+  static const std::set<RunId> kNone;
+  if (detector == DetectorId{}) return in(Group::open);
+  const auto found = open_tracks_.find(detector);
+  return found == open_tracks_.end() ? kNone : found->second;
 }
 
 std::optional<RunId> RunIndex::started_by(std::uint64_t request) const {

@@ -49,7 +49,7 @@ struct RunSettings {
   Duration arrival_tolerance{};  // An offset that no header shows is unseen if it is within this.
   std::uint32_t audited_per_million = 0;  // Of all frames, which are kept whatever they hold.
   std::uint8_t tracks = 0;                // How many further sources it records (tracks.h).
-  std::optional<SourceSpec> source;       // Only a track has one.
+  std::optional<SourceSpec> source;       // Only a program's track has one.
   Unstated unstated;                      // As it began.
   bool notes_unstated = false;            // A run of 0.5.0 or earlier does not.
   // No block is longer, or crosses a multiple of this from the run's first train. It divides
@@ -58,6 +58,7 @@ struct RunSettings {
   // Of an armed run. It is set once, before any train is built, and so is a geometry if none was
   // given.
   std::optional<ImageSeries> series;
+  bool required = false;  // Of a further detector's track. A source has its own.
 
   // If so, only its verdicts have its trains' times, and `beat` is an estimate (trigger_time.h).
   [[nodiscard]] bool has_own_ids() const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "catalog/catalog.h"
 #include "catalog/trigger_time.h"
 
 namespace trainline {
@@ -16,6 +17,26 @@ std::optional<TrainId> first_due(const Run& run, const SourceSpec& source) {
   return std::nullopt;
 }
 
+// `due` is its first train, if it has any.
+Run begin_track(const Run& run, unsigned index, const RunSettings& settings,
+                std::optional<TrainId> due) {
+  const TrainId first = due.value_or(run.first);
+  Run track{.id = track_id(run.id, index),
+            .request = run.request,
+            .settings = settings,
+            .first = first,
+            .undecided = first,
+            .newest_decided = first - 1};
+  if (!due) track.last = first - 1;
+  if (due && run.last) track.last = *run.last - (*run.last - first) % track.step();
+  track.unread = first;
+  track.uid = run_uid(track.id, run.request, first);
+  track.tunings = {Tuning{}};
+  track.missing_by_module.resize(settings.shape.modules);
+  if (settings.dark) track.constants.resize(settings.shape.modules);
+  return track;
+}
+
 }  // namespace
 
 std::uint32_t trains_per_due(const RunSettings& run, const SourceSpec& source) {
@@ -27,34 +48,48 @@ Run make_track(const Run& run, unsigned index, const SourceSpec& source) {
   const std::optional<TrainId> due = first_due(run, source);
   const TrainId first = due.value_or(run.first);
   const std::uint32_t every = trains_per_due(whole, source);
-  Run track{.id = track_id(run.id, index),
-            .request = run.request,
-            .settings = {.shape = {.modules = 1,
-                                   .frames = static_cast<std::uint32_t>(source.arrays.size()),
-                                   .rows = 1,
-                                   .cols = 1},
-                         .beat = {whole.beat.period * every,
-                                  {{first, whole.beat.trigger_of(first)}},
-                                  whole.beat.step * every},
-                         .trains_per_file =
-                             std::clamp(whole.trains_per_file / every, 1U, kMostTrainsPerFile),
-                         .builders = whole.builders,
-                         .storage = whole.storage,
-                         .redundancy = whole.redundancy,
-                         .labels = whole.labels,
-                         .protection = whole.protection,
-                         .identified_by = whole.identified_by,
-                         .source = source},
-            .first = first,
-            .undecided = first,
-            .newest_decided = first - 1};
-  if (!due) track.last = first - 1;
-  if (due && run.last) track.last = *run.last - (*run.last - first) % track.step();
-  track.unread = first;
-  track.uid = run_uid(track.id, run.request, first);
-  track.tunings = {Tuning{}};
-  track.missing_by_module.resize(1);
-  return track;
+  const RunSettings settings{
+      .shape = {.modules = 1,
+                .frames = static_cast<std::uint32_t>(source.arrays.size()),
+                .rows = 1,
+                .cols = 1},
+      .beat = {whole.beat.period * every,
+               {{first, whole.beat.trigger_of(first)}},
+               whole.beat.step * every},
+      .trains_per_file = std::clamp(whole.trains_per_file / every, 1U, kMostTrainsPerFile),
+      .builders = whole.builders,
+      .storage = whole.storage,
+      .redundancy = whole.redundancy,
+      .labels = whole.labels,
+      .protection = whole.protection,
+      .identified_by = whole.identified_by,
+      .source = source};
+  return begin_track(run, index, settings, due);
+}
+
+Run make_track(const Run& run, unsigned index, const RunSettings& detector) {
+  const TrainId first = detector.beat.train_from(run.first);
+  const bool is_due = first <= run.last.value_or(first);
+  return begin_track(run, index, detector, is_due ? std::optional(first) : std::nullopt);
+}
+
+const Run* part_for(const Catalog& catalog, RunId run, DetectorId detector) {
+  const Run* whole = catalog.find(run);
+  if (whole == nullptr || whole->settings.shape.detector == detector) return whole;
+  for (const RunId id : track_ids(*whole)) {
+    const Run* track = catalog.find(id);
+    if (is_detector_track(*track) && track->settings.shape.detector == detector) return track;
+  }
+  return nullptr;
+}
+
+TrainId earliest_end(const Catalog& catalog, const Run& run) {
+  TrainId end = run.newest_decided;
+  for (const RunId id : track_ids(run)) {
+    const Run& track = *catalog.find(id);
+    if (track.tally.total() != 0) end = std::max(end, run.train_from(track.newest_decided));
+  }
+  return end;
 }
 
 std::vector<RunId> track_ids(const Run& run) {

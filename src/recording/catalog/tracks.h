@@ -5,19 +5,41 @@
 
 #include "catalog/run.h"
 
-// A run records each of its further sources as a *track*. A track is a Run of one module, whose
-// trains are those of the run for which the source is due. It has its own verdicts, ranges and
-// exports, so storage keeps it as it keeps any run, and no other source waits for it.
+// A run records each of its further sources as a *track*. A track is a Run, whose trains are those
+// of the run for which the source is due. It has its own verdicts, ranges and exports, so storage
+// keeps it as it keeps any run, and no other source waits for it. It starts, stops, is labelled and
+// is deleted with its run, and never outgrows it.
 //
-// It starts, stops, is labelled and is deleted with its run. A train gets its verdict in a track
-// only once the run has decided that train or a later one, so no track outgrows its run.
+// - A program's track has `settings.source`, and one module. A train gets its verdict there only
+//   once the run has decided that train or a later one.
+// - A further detector's track has that detector's settings, tables, tunings and constants. It
+//   waits for nothing of the run, so the run is never stopped before a train that it has decided.
 namespace trainline {
+
+class Catalog;
+
+inline bool is_detector_track(const Run& run) { return is_track(run.id) && !run.settings.source; }
+
+// The name of its source, or of its detector.
+inline const std::string& source_name_of(const RunSettings& settings) {
+  return settings.source ? settings.source->name : settings.detector_name;
+}
+inline bool is_required(const RunSettings& track) {
+  return track.source ? track.source->required : track.required;
+}
 
 // The source is due for one in so many of the run's trains, if for any.
 std::uint32_t trains_per_due(const RunSettings& run, const SourceSpec& source);
 
 // The track of a run that has just begun.
 Run make_track(const Run& run, unsigned index, const SourceSpec& source);
+Run make_track(const Run& run, unsigned index, const RunSettings& detector);
+
+// The run itself or its track, whichever records that detector. Null if none does.
+const Run* part_for(const Catalog& catalog, RunId run, DetectorId detector);
+
+// The lowest last train that a stop can give it.
+TrainId earliest_end(const Catalog& catalog, const Run& run);
 
 // None if the run has been deleted, or is a track itself.
 std::vector<RunId> track_ids(const Run& run);

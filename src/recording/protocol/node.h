@@ -93,7 +93,10 @@ constexpr bool dials(NodeId from, NodeId to) {
     return (from.role == Role::storage || from.role == Role::control) && from.index > to.index;
   }
   if (to.role == Role::control) return true;
-  if (from.role == Role::builder) return to.role == Role::frontend || to.role == Role::storage;
+  if (from.role == Role::builder && to.role == Role::frontend) {
+    return detector_of(from) == detector_of(to);
+  }
+  if (from.role == Role::builder) return to.role == Role::storage;
   return (from.role == Role::client || from.role == Role::frontend) && to.role == Role::storage;
 }
 

@@ -20,9 +20,11 @@ struct StartRun {
   RunId above{};                    // Its number is higher than this, which the archive has.
   std::vector<SourceSpec> sources;  // Each gets a track.
   bool is_queued = false;           // So `first` may lie far ahead.
+  std::vector<RunSettings> detectors;  // The further ones. Their tracks follow the sources'.
 };
 
-// Lowers the run's last train, but never below one that has a verdict.
+// Lowers the run's last train, but never below one that has a verdict for any of its detectors. A
+// further detector's track may also be ended by itself.
 struct StopRun {
   RunId run{};
   TrainId last{};
@@ -70,6 +72,7 @@ struct FollowIds {
   TrainId now{};
   TrainId soon{};
   TrainId horizon{};
+  DetectorId detector{};
 };
 
 // Takes effect only as the next revision, and not before Catalog::retunable_from.
@@ -78,6 +81,7 @@ struct Retune {
   TrainId horizon = kNoHorizon;  // See tuning_horizon.
   std::optional<TrainId> now;    // The newest train when it was made. Up to 0.3.1 none was given.
   bool names_train = false;      // The user chose its first train. Otherwise it is due at a time.
+  DetectorId detector{};
 };
 
 }  // namespace trainline

@@ -23,8 +23,15 @@ bool can_have_its_tracks(const StartRun& start, RunId id) {
   const auto has_a_step = [&](const SourceSpec& source) {
     return std::uint64_t{source.step} * start.settings.beat.step <= UINT32_MAX;
   };
-  return !is_track(id) && !start.settings.source && start.settings.tracks == start.sources.size() &&
-         (start.sources.empty() || id <= kLastRunWithTracks) &&
+  std::set<DetectorId> detectors{start.settings.shape.detector};
+  const auto is_another = [&](const RunSettings& it) {
+    return is_usable(it) && !it.source && !it.imported && it.tracks == 0 &&
+           detectors.insert(it.shape.detector).second;
+  };
+  return !is_track(id) && !start.settings.source && start.settings.shape.detector == DetectorId{} &&
+         start.settings.tracks == start.sources.size() + start.detectors.size() &&
+         (start.settings.tracks == 0 || id <= kLastRunWithTracks) &&
+         std::ranges::all_of(start.detectors, is_another) &&
          flaw_of(start.sources, start.settings.detector_name).empty() &&
          std::ranges::all_of(start.sources, has_a_step);
 }
@@ -65,28 +72,38 @@ bool Catalog::execute(const StartRun& command) {
   const bool has_passed = other != nullptr && other->settings.has_own_ids() && other->last &&
                           *other->last < command.first;
   if (is_spent(command.request) || (other != nullptr && !has_passed)) return false;
-  if (settings.needs_constants() || (settings.dark && settings.dark_run != RunId{})) {
-    const Run* dark = live_run(settings.dark_run);
-    if (dark == nullptr || !dark->has_constants() || dark->settings.shape != settings.shape) {
-      return false;
-    }
-  }
-  if (settings.dark && command.checks_renewal &&
-      (settings.dark_run != dark_to_renew(*this, settings.shape) ||
-       dark_to_await(*this, settings.shape, true, settings.processing, settings.keep) != nullptr)) {
-    return false;
-  }
-  if (settings.has_own_ids() && !command.is_queued) {
-    execute(FollowIds{newest_tuning().revision, command.first, command.first, command.horizon});
-  }
-  forget_tunings_beyond(command.horizon);
+  const auto is_equipped = [&](const RunSettings& it) {
+    return has_its_constants(it, command.checks_renewal);
+  };
+  if (!is_equipped(settings) || !std::ranges::all_of(command.detectors, is_equipped)) return false;
+  prepare_tunings(command, settings);
   state_.newest_run = std::max(state_.newest_run, command.above);
   Run& run = add_run(command.request, settings, command.first, command.last);
   run.was_queued = command.is_queued;
-  for (const RunId id : track_ids(run)) {
-    state_.runs[id] = make_track(run, track_index(id), command.sources[track_index(id)]);
+  unsigned index = 0;
+  for (const SourceSpec& source : command.sources) {
+    state_.runs[track_id(run.id, index)] = make_track(run, index, source);
+    ++index;
+  }
+  for (const RunSettings& detector : command.detectors) {
+    prepare_tunings(command, detector);
+    take_tunings(state_.runs[track_id(run.id, index)] = make_track(run, index, detector));
+    ++index;
   }
   return true;
+}
+
+bool Catalog::has_its_constants(const RunSettings& settings, bool checks_renewal) const {
+  if (settings.needs_constants() || (settings.dark && settings.dark_run != RunId{})) {
+    const Run* dark = find(settings.dark_run);
+    if (dark == nullptr || dark->deleted || !dark->has_constants() ||
+        dark->settings.shape != settings.shape) {
+      return false;
+    }
+  }
+  return !settings.dark || !checks_renewal ||
+         (settings.dark_run == dark_to_renew(*this, settings.shape) &&
+          dark_to_await(*this, settings.shape, true, settings.processing, settings.keep) == nullptr);
 }
 
 Run& Catalog::add_run(std::uint64_t request, const RunSettings& settings, TrainId first,
@@ -102,10 +119,7 @@ Run& Catalog::add_run(std::uint64_t request, const RunSettings& settings, TrainI
          .newest_decided = first - 1};
   run.unread = first;
   run.uid = run_uid(run.id, run.request, run.first);
-  run.tunings = {tuning_at(run.first)};
-  std::ranges::copy_if(state_.tunings, std::back_inserter(run.tunings), [&](const Tuning& it) {
-    return it.from > run.first && run.contains(run.train_from(it.from));
-  });
+  take_tunings(run);
   run.missing_by_module.resize(settings.shape.modules);
   if (settings.dark) run.constants.resize(settings.shape.modules);
   return run;
@@ -118,8 +132,11 @@ bool Catalog::execute(const WithdrawStart& command) {
 }
 
 bool Catalog::execute(const StopRun& command) {
-  Run* run = is_track(command.run) ? nullptr : live_run(command.run);
-  if (run == nullptr || !lower_end(*run, command.last, command.cause)) return false;
+  Run* run = live_run(command.run);
+  if (run == nullptr || run->settings.source ||
+      !lower_end(*run, std::max(command.last, earliest_end(*this, *run)), command.cause)) {
+    return false;
+  }
   for (const RunId id : track_ids(*run)) {
     lower_end(state_.runs.at(id), run->last.value(), command.cause);
   }
@@ -144,31 +161,8 @@ bool Catalog::execute(const DeleteRun& command) {
   const std::vector<RunId> tracks = track_ids(*run);
   const auto is_open = [this](RunId id) { return !state_.runs.at(id).all_decided(); };
   if (is_track(run->id) || std::ranges::any_of(tracks, is_open)) return false;
-  for (const RunId id : tracks) state_.deleted_runs[id] = state_.runs.extract(id).mapped().uid;
-  const Run* in_use = dark_in_use(*this, run->settings.shape);
   remember(state_.deleted_requests, run->request);
-  state_.deleted_runs[run->id] = run->uid;
-  run->deleted = true;
-  run->verdicts.clear();
-  run->readings.clear();
-  run->exports.clear();
-  run->scan = {};
-  run->placements.erase(run->placements.begin(), run->placements.find(RangeKey::kConstants));
-  if (command.uid && run->has_constants()) {
-    for (Run& other : state_.runs | std::views::values) {
-      if (may_have_parts_of(other, run->id)) other.deleted_sources.push_back(run->id);
-    }
-  }
-
-  // The constants in use may have taken over by way of this run's. Older logs have no `uid`.
-  if (command.uid && in_use != nullptr && in_use != run &&
-      dark_in_use(*this, run->settings.shape) != in_use) {
-    DarkChoice choice{next_choice(*this)};
-    for (const Run& other : state_.runs | std::views::values) {
-      if (other.has_constants()) choice.over = other.id;
-    }
-    state_.runs.at(in_use->id).choice = choice;
-  }
+  for (const RunId id : with_tracks(*run)) mark_deleted(state_.runs.at(id), command.uid.has_value());
 
   std::set<RunId> needed;
   for (const Run& other : state_.runs | std::views::values) {
@@ -177,8 +171,35 @@ bool Catalog::execute(const DeleteRun& command) {
     const Run* measuring = other.all_decided() ? nullptr : find(other.settings.measured_with);
     if (measuring != nullptr && measuring->has_constants()) needed.insert(measuring->id);
   }
+  for (const RunId id : std::set(needed)) needed.insert(main_of(id));
   std::erase_if(state_.runs, [&](const auto& entry) { return !needed.contains(entry.first); });
   return true;
+}
+
+void Catalog::mark_deleted(Run& run, bool has_uid) {
+  const Run* in_use = dark_in_use(*this, run.settings.shape);
+  state_.deleted_runs[run.id] = run.uid;
+  run.deleted = true;
+  run.verdicts.clear();
+  run.readings.clear();
+  run.exports.clear();
+  run.scan = {};
+  run.placements.erase(run.placements.begin(), run.placements.find(RangeKey::kConstants));
+  if (has_uid && run.has_constants()) {
+    for (Run& other : state_.runs | std::views::values) {
+      if (may_have_parts_of(other, run.id)) other.deleted_sources.push_back(run.id);
+    }
+  }
+
+  // The constants in use may have taken over by way of this run's. Older logs have no `uid`.
+  if (has_uid && in_use != nullptr && in_use != &run &&
+      dark_in_use(*this, run.settings.shape) != in_use) {
+    DarkChoice choice{next_choice(*this)};
+    for (const Run& other : state_.runs | std::views::values) {
+      if (other.has_constants()) choice.over = other.id;
+    }
+    state_.runs.at(in_use->id).choice = choice;
+  }
 }
 
 }  // namespace trainline

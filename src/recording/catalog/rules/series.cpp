@@ -5,7 +5,7 @@
 namespace trainline {
 
 bool Catalog::execute(const TakeSeries& command) {
-  Run* run = is_track(command.run) ? nullptr : live_run(command.run);
+  Run* run = live_run(command.run);
   if (run == nullptr || command.series.id.empty()) return false;
   RunSettings& settings = run->settings;
   if (!settings.is_armed() || settings.series || run->end_cause != EndCause::none ||

@@ -76,7 +76,7 @@ bool Catalog::execute(Decide& command) {
   if (live.empty() || !run->is_in_tune(verdict)) return false;
   const TrainId first = verdict.train + live.front().offset * run->step();
   const TrainId last = verdict.train + (live.back().offset + live.back().count - 1) * run->step();
-  if (is_track(run->id) && last > find(main_of(run->id))->newest_decided) return false;
+  if (run->settings.source && last > find(main_of(run->id))->newest_decided) return false;
   if (!meets_floor(*this, *run, verdict)) return false;
   drop_results_of_older_tuning(*run, verdict);
   drop_pieces_of_no_train(*run, verdict);
@@ -84,7 +84,7 @@ bool Catalog::execute(Decide& command) {
   run->verdicts[first] = verdict;
   count(*run, verdict);
   run->newest_decided = std::max(run->newest_decided, last);
-  note_reached(last);
+  note_reached(last, run->settings.shape.detector);
   run->undecided = run->first_open(run->undecided, run->newest_decided)
                        .value_or(run->newest_decided + run->step());
   follow_verdict(*run, verdict);

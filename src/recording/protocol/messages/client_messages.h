@@ -11,6 +11,16 @@ namespace trainline {
 
 // ---- From clients
 
+// What a run asks of one of the further detectors that it records.
+struct DetectorRequest {
+  std::string name;
+  std::optional<Processing> processing;
+  Keep keep = Keep::all;
+  std::optional<Geometry> geometry;
+  std::uint32_t audited_per_million = 0;
+  bool required = false;
+};
+
 struct StartRequest {
   std::uint64_t request = 0;
   std::optional<std::uint64_t> trains;
@@ -27,6 +37,7 @@ struct StartRequest {
   std::vector<std::string> left_out;   // The names of that file's other sources.
   bool may_queue = false;              // Behind the runs that have triggers to come.
   std::optional<TrainId> first_train;  // Of an armed run.
+  std::vector<DetectorRequest> detectors;
 };
 
 struct StopRequest {
@@ -47,6 +58,7 @@ struct TuningRequest {
   std::uint64_t request = 0;
   std::optional<TrainId> from;
   std::uint64_t changes = 0;
+  DetectorId detector{};
 };
 
 // Has the catalog served as the running nodes know it.
