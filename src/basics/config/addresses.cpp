@@ -45,6 +45,17 @@ Block block_of(Role role) {
   return {};
 }
 
+// The nodes of further detectors take the builders' ports from the last one down.
+unsigned offset_of(const Config& config, NodeId node) {
+  if (detector_of(node) == 0) return block_of(node.role).offset_of(node.index);
+  unsigned before = within_detector(node).index;
+  if (node.role == Role::builder) before += config.count(Role::frontend, detector_of(node));
+  for (unsigned number = 1; number < detector_of(node); ++number) {
+    before += config.count(Role::frontend, number) + config.count(Role::builder, number);
+  }
+  return block_of(Role::builder).offset_of(kMaxBuilders - 1 - before);
+}
+
 std::string host_of(const Config& config, NodeId node) {
   const auto found = config.hosts.find(node);
   return found == config.hosts.end() ? kLoopback : found->second;
@@ -56,7 +67,7 @@ Address address_of(const Config& config, NodeId node, Service service) {
   const Block block = block_of(node.role);
   const auto found = std::ranges::find(block.services, service);
   check(found != block.services.end(), "the node offers this service");
-  const auto port = config.hall.base_port + block.offset_of(node.index) +
+  const auto port = config.hall.base_port + offset_of(config, node) +
                     static_cast<unsigned>(found - block.services.begin());
   const bool is_local = service == Service::etcd_client && spans_hosts(config);
   return {is_local ? kLoopback : host_of(config, node), static_cast<std::uint16_t>(port)};

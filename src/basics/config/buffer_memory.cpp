@@ -42,7 +42,7 @@ std::uint64_t affordable_buffer(const Config& config, NodeId frontend, std::uint
   }
   const std::uint64_t share = memory / (has_large_neighbours ? 4 : 2) / (others + 1);
   // A detector that sends for itself has its last `buffer_s` of raw frames kept beside the buffer.
-  const DetectorConfig& detector = config.detector;
+  const DetectorConfig& detector = config.detector_numbered(detector_of(frontend));
   const std::uint64_t raw_frames =
       detector.gives_train_ids() ? detector.slots() * detector.shape.fragment_bytes() : 0;
   return share - std::min(share, raw_frames);
@@ -50,7 +50,8 @@ std::uint64_t affordable_buffer(const Config& config, NodeId frontend, std::uint
 
 Config with_buffer_for(Config config, NodeId self) {
   if (self.role == Role::frontend) {
-    config.detector.affordable_bytes = affordable_buffer(config, self, usable_memory());
+    const unsigned number = detector_of(self);
+    (number == 0 ? config.detector : config.further.at(number - 1).detector).affordable_bytes = affordable_buffer(config, self, usable_memory());
   }
   return config;
 }

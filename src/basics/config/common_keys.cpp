@@ -29,7 +29,7 @@ std::string text_of(std::string_view key, const toml::node& value) {
   if (const toml::table* table = value.as_table()) {
     std::string text;
     for (const auto& [name, it] : *table)
-      text += fmt::format("{}={},", name.str(), text_of(name, it));
+      if (name != "udp_host") text += fmt::format("{}={},", name.str(), text_of(name, it));
     return "{" + text + "}";
   }
   if (const toml::array* array = value.as_array()) {

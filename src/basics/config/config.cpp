@@ -76,6 +76,25 @@ std::vector<NodeId> Config::nodes() const {
   return all;
 }
 
+std::optional<unsigned> Config::number_of(std::string_view detector_name) const {
+  for (unsigned number = 0; number < detectors(); ++number) {
+    if (detector_numbered(number).name == detector_name) return number;
+  }
+  return std::nullopt;
+}
+
+// Other threads may be reading the rest.
+void Config::follow(const Config& whole) {
+  Config now = whole.view_of(detector_number);
+  hosts = std::move(now.hosts);
+  racks = std::move(now.racks);
+  hall.storage = now.hall.storage;
+  hall.control = now.hall.control;
+  hall.redundancy = now.hall.redundancy;
+  hall.survive = now.hall.survive;
+  hall.at_least = now.hall.at_least;
+}
+
 Config Config::view_of(unsigned number) const {
   Config view = *this;
   view.further.clear();

@@ -90,6 +90,10 @@ struct Config {
   }
   // The hall as if it had only this detector, whose nodes are numbered from 0. It names no ports.
   [[nodiscard]] Config view_of(unsigned number) const;
+  // Brings a further detector's view up to date with the hall's roster.
+  void follow(const Config& whole);
+  // The detector's number. Nothing if the hall has none of this name.
+  [[nodiscard]] std::optional<unsigned> number_of(std::string_view detector_name) const;
   // The name that the whole hall has for a node of this view.
   [[nodiscard]] std::string name_of(NodeId node) const {
     return node_name(within_hall(node, detector_number));
@@ -97,5 +101,14 @@ struct Config {
   [[nodiscard]] std::vector<NodeId> nodes() const;
   [[nodiscard]] std::filesystem::path node_dir(NodeId node) const;
 };
+
+// Adds up what `figure` gives for each detector's view.
+std::uint64_t sum_over_detectors(const Config& config, const auto& figure) {
+  std::uint64_t sum = figure(config);
+  for (unsigned number = 1; number < config.detectors(); ++number) {
+    sum += figure(config.view_of(number));
+  }
+  return sum;
+}
 
 }  // namespace trainline

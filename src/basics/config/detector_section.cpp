@@ -20,6 +20,7 @@ namespace fs = std::filesystem;
 constexpr double kMaxFragmentBytes = 1e9;
 constexpr double kFastestByArrivalsHz = 175;
 constexpr unsigned kDectrisPort = 31001;
+constexpr std::uint32_t kLongestStep = 100'000;
 
 Glitch read_glitch(Section& section, unsigned modules) {
   Glitch glitch;
@@ -153,9 +154,27 @@ void read_dectris(Section& section, DetectorConfig& detector) {
   if (detector.beat.step != 1) section.fail("train_id_step", "must be 1 for a DECTRIS detector");
 }
 
+// All detectors count the same IDs, so a further one's rate and its step each follow from the other.
+void follow_ids_of(const Beat& main, Section& section, std::optional<double> rate, Beat& beat) {
+  constexpr double kRounding = 1e-3;
+  const double ids_per_s = main.step / to_seconds(main.period);
+  if (!section.whole("train_id_step", 1, kLongestStep)) {
+    const double step = rate ? std::round(ids_per_s / *rate) : main.step;
+    beat.step = static_cast<std::uint32_t>(std::clamp<double>(step, 1, kLongestStep));
+  }
+  if (rate && std::abs(*rate * beat.step / ids_per_s - 1) > kRounding) {
+    section.fail("train_rate_hz",
+                 fmt::format("train IDs rise by {:g} a second, by [detector], so it must be that "
+                             "divided by a whole train_id_step, such as {:g}",
+                             ids_per_s, ids_per_s / beat.step));
+  }
+  beat.period = main.period * beat.step / main.step;
+}
+
 }  // namespace
 
-void read_detector(Section& section, const fs::path& folder, DetectorConfig& detector) {
+void read_detector(Section& section, const fs::path& folder, DetectorConfig& detector,
+                   const DetectorConfig* main) {
   Shape& shape = detector.shape;
   detector.name = section.text("name").value_or(detector.name);
   if (!is_detector_name(detector.name)) {
@@ -176,9 +195,8 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
   section.read("frames_per_train", shape.frames, 1, 2700);
   section.read("rows", shape.rows, 1, 65535);
   section.read("cols", shape.cols, 1, 65535);
-  if (const auto rate = section.number("train_rate_hz", 0.01, 10'000)) {
-    detector.beat.period = from_seconds(1 / *rate);
-  }
+  const std::optional<double> rate = section.number("train_rate_hz", 0.01, 10'000);
+  if (rate) detector.beat.period = from_seconds(1 / *rate);
   read_seconds(section, "buffer_s", detector.buffer, 0.001, 3600);
   if (const auto size = section.number("buffer_gb", 1e-9, 10'000)) {
     detector.buffer_bytes = std::llround(*size * kGiga);
@@ -193,8 +211,10 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
   detector.sample_position = section.number("sample_position", -1e9, 1e9).value_or(0);
   detector.sample_pumped = section.flag("sample_pumped").value_or(false);
   detector.sample_width = section.number("sample_width", 1e-9, 1e9).value_or(1);
-  section.read("train_id_step", detector.beat.step, 1, 100'000);
-  if (detector.beat.step != 1 && !detector.gives_train_ids()) {
+  section.read("train_id_step", detector.beat.step, 1, kLongestStep);
+  if (main != nullptr) {
+    follow_ids_of(main->beat, section, rate, detector.beat);
+  } else if (detector.beat.step != 1 && !detector.gives_train_ids()) {
     section.fail("train_id_step",
                  "needs a detector that gives its own IDs: source = \"udp\" or \"plugin\"");
   }

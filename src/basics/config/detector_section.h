@@ -8,6 +8,7 @@
 namespace trainline {
 
 // Reads the table [detector]. `folder` is the configuration file's.
-void read_detector(Section& section, const std::filesystem::path& folder, DetectorConfig& detector);
+void read_detector(Section& section, const std::filesystem::path& folder, DetectorConfig& detector,
+                   const DetectorConfig* main = nullptr);
 
 }  // namespace trainline

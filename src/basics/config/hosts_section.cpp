@@ -45,10 +45,13 @@ void read_hosts(Section& section, Config& config) {
     if (last.index < first.index) section.fail(key, "the lower number must come first");
     // Hosts may be listed for device servers before there are any devices.
     const bool serves_devices = last.role == Role::device_server;
-    const unsigned count = serves_devices ? config.hall.device_servers : config.count(last.role);
-    if (last.index >= count) {
-      section.fail(key, fmt::format("no such node: the hall has {} {} nodes, counted from 0", count,
-                                    role_name(last.role)));
+    const unsigned detector = detector_of(first);
+    const unsigned count =
+        serves_devices ? config.hall.device_servers : config.count(last.role, detector);
+    const unsigned lowest = within_hall({last.role, 0}, detector).index;
+    if (last.index >= lowest + count) {
+      section.fail(key, fmt::format("no such node: the hall has {} {} nodes, counted from {}", count,
+                                    role_name(last.role), lowest));
     }
     for (NodeId node = first; node.index <= last.index; ++node.index) {
       if (config.hosts.emplace(node, host).second) continue;

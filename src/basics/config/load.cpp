@@ -10,6 +10,7 @@
 #include "config/detector_section.h"
 #include "config/file_length.h"
 #include "config/folders.h"
+#include "config/further_detectors.h"
 #include "config/geometry_section.h"
 #include "config/hall_section.h"
 #include "config/hosts_section.h"
@@ -140,14 +141,22 @@ Config load_config_text(const fs::path& file, const fs::path& text_file) {
   }
   archive.refuse_unread();
 
-  for (Section& source : sources) read_source(source, config);
+  for (Section& source : sources) read_source(source, folder, config);
+  if (document.at_path("hall.trains_per_file")) {
+    for (FurtherDetector& it : config.further) {
+      it.trains_per_file = in_whole_blocks(config.hall.trains_per_file, it.block_trains);
+    }
+  }
   for (Section& group : devices) config.devices.push_back(read_device_group(group));
   if (!config.devices.empty() && config.hall.device_servers == 0) {
     hall.fail("device_servers", "must be at least 1, since there are [[devices]]");
   }
   read_hosts(hosts, config);
   read_racks(racks, hall, config);
-  check_memory(hall, config);
+  check_further_detectors(root, config);
+  for (unsigned number = 0; number < config.detectors(); ++number) {
+    check_memory(hall, config.view_of(number));
+  }
   config.roster_board = std::make_shared<RosterBoard>(config);
   config.roster_board->text = text;
   return config;

@@ -15,7 +15,9 @@ Config with_port_share_for(Config config, NodeId self) {
     return static_cast<double>(std::ranges::count_if(
         nodes, [&](NodeId node) { return node.role == role && same_host(config, node, self); }));
   };
-  const auto part_elsewhere = [&](Role role) { return 1 - here(role) / config.count(role); };
+  const auto part_elsewhere = [&](Role role) {
+    return 1 - here(role) / static_cast<double>(std::ranges::count(nodes, role, &NodeId::role));
+  };
   const double sharers = here(Role::builder) * part_elsewhere(Role::frontend) +
                          here(Role::storage) * part_elsewhere(Role::builder);
   // Less would not hold the few packets that TCP needs from each of two senders.

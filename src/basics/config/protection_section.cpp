@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -56,7 +57,10 @@ void check_tolerance(const Section& hall, std::string_view key, Tolerance tolera
               fmt::format("it takes {} {}s to survive {}, but the storage has only {}",
                           tolerance.any + 1, domain_name(tolerance.of), tolerance.text(), domains));
   }
-  const unsigned rows = tolerance.parity_rows(config.detector.shape.modules, domains);
+  unsigned rows = 0;
+  for (unsigned number = 0; number < config.detectors(); ++number) {
+    rows = std::max(rows, tolerance.parity_rows(config.count(Role::frontend, number), domains));
+  }
   if (rows > kMostParityRows) {
     hall.fail(key,
               fmt::format("on {} {}s a train would need {} pieces of parity, and the most is {}",

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "config/further_detectors.h"
 #include "config/units.h"
 
 namespace trainline {
@@ -37,15 +38,13 @@ ArraySpec read_array(const std::string& key, Section section) {
 
 }  // namespace
 
-void read_source(Section& section, Config& config) {
+void read_source(Section& section, const std::filesystem::path& folder, Config& config) {
+  if (section.text("source").value_or("program") != "program") {
+    return read_further_detector(section, folder, config);
+  }
   SourceSpec& source = config.sources.emplace_back();
   source.name = section.text("name").value_or("");
-  if (section.text("source").value_or("program") != "program") {
-    section.fail("source", R"(must be "program"; a further detector cannot be recorded yet)");
-  }
-  if (section.flag("required").value_or(false)) {
-    section.fail("required", "must be false; a source cannot yet make a train partial");
-  }
+  source.required = section.flag("required").value_or(false);
   read_seconds(section, "late_s", source.late, 0.01, to_seconds(kMostLate));
   section.read("train_id_step", source.step, 1, kLongestSourceStep);
   section.read("train_id_offset", source.offset, 0, source.step - 1);

@@ -6,6 +6,6 @@
 namespace trainline {
 
 // Adds one of the [[sources]]. The detector must have been read.
-void read_source(Section& section, Config& config);
+void read_source(Section& section, const std::filesystem::path& folder, Config& config);
 
 }  // namespace trainline

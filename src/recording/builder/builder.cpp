@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "base/overloaded.h"
+#include "catalog/tracks.h"
 #include "protocol/train_spans.h"
 
 namespace trainline {
@@ -227,7 +228,7 @@ Duration Builder::on_tick() {
   verdicts_.on_tick();
   tend_attempts();
   if (host_.now() - claimed_ >= context_.times.renewal) send_claims();
-  if (mirror_.catalog().open_runs().empty()) analyst_.rest();
+  if (mirror_.catalog().open_runs(config_.detector.shape.detector).empty()) analyst_.rest();
   if (open_blocks() == 0 && host_.now() >= quoted_busy_until_ && constants_.is_done() &&
       !desk_.wants_alignment()) {
     admission_.on_rest();
@@ -438,7 +439,7 @@ void Builder::drop(TrainKey train) {
 void Builder::on_command(const Command& command) {
   constants_.on_command(command);
   if (const auto* decide = std::get_if<Decide>(&command)) {
-    if (is_track(decide->run)) return;
+    if (!is_of_detector(mirror_.catalog(), decide->run, config_.detector.shape.detector)) return;
     const TrainKey train{decide->run, decide->verdict.train};
     if (decide->verdict.saved()) progress_.note(train, host_.now());
     frontends_.on_saved(decide->verdict.train_key(decide->run), decide->verdict.present());
@@ -446,8 +447,10 @@ void Builder::on_command(const Command& command) {
       drop(closed);
     }
     verdicts_.remove_closed(*decide);
-  } else if (const auto* start = std::get_if<StartRun>(&command)) {
-    if (mirror_.synced()) analyst_.set_geometry(start->settings.geometry);
+  } else if (std::holds_alternative<StartRun>(command)) {
+    const Catalog& catalog = mirror_.catalog();
+    const Run* run = part_for(catalog, catalog.newest_run(), config_.detector.shape.detector);
+    if (run != nullptr && mirror_.synced()) analyst_.set_geometry(run->settings.geometry);
   } else if (std::holds_alternative<StopRun>(command)) {
     drop_closed(CatalogChange::command);
   } else if (std::holds_alternative<SetTable>(command)) {

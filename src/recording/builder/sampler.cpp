@@ -4,6 +4,8 @@
 
 #include "base/crc.h"
 
+#include "catalog/tracks.h"
+
 namespace trainline {
 namespace {
 
@@ -15,12 +17,12 @@ constexpr std::size_t kBytesPerModule = 2 << 20;
 
 void Sampler::on_tick(const Catalog& catalog, const Beat& beat, bool wanted) {
   if (assembly_ && host_.now() - begun_ > kPatience) finish();
-  if (!wanted || assembly_ || !catalog.open_runs().empty()) return;
+  if (!wanted || assembly_ || !catalog.open_runs(config_.detector.shape.detector).empty()) return;
   const std::uint64_t stride = (kShortestGap + beat.period - 1ns) / beat.period * beat.step;
   const std::uint64_t turn = raw(beat.train_at(host_.wall())) / stride;
   const TrainId train = beat.train_from(TrainId{turn * stride});
   // Viewers ask for frames by the train's ID, so they would take the sample's for the run's.
-  if (const Run* run = catalog.find(catalog.newest_run());
+  if (const Run* run = part_for(catalog, catalog.newest_run(), config_.detector.shape.detector);
       run != nullptr && run->contains(train) &&
       abs(run->settings.beat.trigger_of(train) - beat.trigger_of(train)) < beat.period / 2) {
     return;

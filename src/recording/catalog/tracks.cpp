@@ -83,6 +83,12 @@ const Run* part_for(const Catalog& catalog, RunId run, DetectorId detector) {
   return nullptr;
 }
 
+bool is_of_detector(const Catalog& catalog, RunId id, DetectorId detector) {
+  if (detector == DetectorId{} || !is_track(id)) return detector == DetectorId{} && !is_track(id);
+  const Run* track = catalog.find(id);
+  return track != nullptr && track->settings.shape.detector == detector;
+}
+
 TrainId earliest_end(const Catalog& catalog, const Run& run) {
   TrainId end = run.newest_decided;
   for (const RunId id : track_ids(run)) {

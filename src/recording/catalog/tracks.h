@@ -38,6 +38,9 @@ Run make_track(const Run& run, unsigned index, const RunSettings& detector);
 // The run itself or its track, whichever records that detector. Null if none does.
 const Run* part_for(const Catalog& catalog, RunId run, DetectorId detector);
 
+// Whether this run or track holds that detector's frames.
+bool is_of_detector(const Catalog& catalog, RunId id, DetectorId detector);
+
 // The lowest last train that a stop can give it.
 TrainId earliest_end(const Catalog& catalog, const Run& run);
 

@@ -103,6 +103,8 @@ std::string_view explain(Reason reason) {
       return "what the source's program handed in may be of another trigger with this ID";
     case Reason::sender_full:
       return "the source's program had no memory left for it";
+    case Reason::source_missing:
+      return "a required source is missing";
   }
   return "";
 }

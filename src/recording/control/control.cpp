@@ -40,7 +40,7 @@ Control::Control(Host& host, const Config& config, ReplicatedLog& log, CatalogFi
                  ReadingSource* devices)
     : host_(host),
       config_(config),
-      view_(host, config),
+      views_(host, config),
       health_(host, config, view_),
       keeper_(host, log, file,
               [this](const Command& command) {
@@ -53,27 +53,31 @@ Control::Control(Host& host, const Config& config, ReplicatedLog& log, CatalogFi
                 count(command);
                 hurry_if_busy();
               }),
-      check_(host, config, view_, keeper_),
-      desk_(host, config, view_, keeper_, devices),
+      check_(host, config, views_.whole(), keeper_),
+      desk_(host, config, views_, keeper_, devices),
       readings_(host, view_, keeper_, devices),
       placer_(host, config, view_, health_, keeper_, readings_),
       planner_(host, config, view_, health_, keeper_),
-      sweeper_(host, config, view_, keeper_),
       room_(host, config, view_, keeper_),
       streams_(host, keeper_.catalog()),
       exports_(host, config, keeper_, room_),
+      newest_trains_(config.detectors()),
       born_(host.now()),
-      counting_since_(host.wall()) {}
+      counting_since_(host.wall()) {
+  for (const DetectorView& detector : views_.detectors()) {
+    sweepers_.emplace_back(host, detector.config, detector.view, views_.whole(), keeper_);
+  }
+}
 
 void Control::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (const auto* report = std::get_if<Report>(&message)) {
-    view_.note(from, *report);
+    views_.note(from, *report);
     delays_.on_report(from, *report);
     if (from.role == Role::storage) {
       copies_.on_report(from.index, report->storage);
-      sweeper_.on_storage_report(from.index, *report);
+      for (Sweeper& it : sweepers_) it.on_storage_report(from.index, *report);
     }
-    if (from.role == Role::client) sweeper_.on_client_report(from, *report);
+    if (from.role == Role::client) sweepers_.front().on_client_report(from, *report);
     if (from.role == Role::builder && !report->builder.storage_waits.empty()) {
       health_.note(from.index, report->builder.storage_waits);
       host_.tick_within(kTick);
@@ -82,7 +86,7 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& paylo
   } else if (const auto* propose = std::get_if<Propose>(&message)) {
     std::vector<Command> commands = propose->commands;
     std::erase_if(commands, [this](const Command& command) { return comes_too_late(command); });
-    sweeper_.screen(commands);
+    sweepers_.front().screen(commands);
     desk_.number_imports(commands);
     keeper_.feed().on_proposal(from);
     keeper_.propose(std::move(commands));
@@ -102,7 +106,7 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& paylo
     send_snapshot(host_, from, WitnessCopy{}, keeper_.copy().furthest());
   } else if (!check_.on_message(from, message, payload) && !desk_.on_message(from, message) &&
              !exports_.on_message(from, message) && !copies_.on_message(from, message)) {
-    sweeper_.on_message(from, message);
+    for (Sweeper& it : sweepers_) it.on_message(from, message);
     placer_.on_message(from, message);
   }
   hurry_if_busy();
@@ -112,12 +116,12 @@ void Control::on_link(NodeId peer, bool up) {
   if (!up) keeper_.feed().on_unlinked(peer);
   if (!up) streams_.on_unlinked(peer);
   roster_.on_link(peer, up);
-  sweeper_.on_link(peer, up);
+  for (Sweeper& it : sweepers_) it.on_link(peer, up);
   placer_.on_link(peer, up);
 }
 
 Duration Control::on_tick() {
-  view_.watch_clock();
+  views_.watch_clock();
   roster_.on_tick();
   check_.on_tick();
   if (host_.now() - reported_ >= kReportEvery) send_report();
@@ -128,7 +132,7 @@ Duration Control::on_tick() {
       std::bind_front(&TablePlanner::helps_to_relieve, &planner_), planner_.given_spare_pieces());
   if (coordinates_) planner_.on_tick(health_has_changed);
   if (coordinates_) placer_.on_tick();
-  sweeper_.on_tick(coordinates_);
+  for (Sweeper& it : sweepers_) it.on_tick(coordinates_);
   if (coordinates_) room_.on_tick();
   constants_.on_tick(coordinates_);
   exports_.on_tick(coordinates_);
@@ -142,12 +146,15 @@ Duration Control::on_tick() {
 }
 
 void Control::follow_beam() {
-  const Beam beam(config_, view_);
-  newest_train_ = beam.newest();
-  if (!coordinates_ || host_.now() - beam_followed_ < kReportEvery) return;
-  if (std::vector<Command> commands = beam.consequences(keeper_.catalog()); !commands.empty()) {
-    beam_followed_ = host_.now();
-    keeper_.propose(std::move(commands));
+  const bool acts = coordinates_ && host_.now() - beam_followed_ >= kReportEvery;
+  for (const auto& [config, view] : views_.detectors()) {
+    const Beam beam(config, view);
+    newest_trains_[config.detector_number] = beam.newest();
+    if (!acts) continue;
+    if (std::vector<Command> commands = beam.consequences(keeper_.catalog()); !commands.empty()) {
+      beam_followed_ = host_.now();
+      keeper_.propose(std::move(commands));
+    }
   }
 }
 
@@ -170,25 +177,25 @@ void Control::describe(nlohmann::json& status) {
     warnings.push_back("it cannot keep its copy of the catalog: " + failure);
   }
   const auto own_warnings = std::ssize(warnings);
-  if (is_coordinator() && !catalog.open_runs().empty()) {
-    readings_.add_warnings(warnings);
-    for (unsigned module = 0; module < config_.detector.shape.modules; ++module) {
-      if (view_.silence(frontend_node(module)) < config_.detector.buffer) continue;
-      warnings.push_back(fmt::format("{} is silent, so trains lack module {}",
-                                     node_name(frontend_node(module)), module));
-    }
+  if (is_coordinator() && !catalog.open_runs().empty()) readings_.add_warnings(warnings);
+  if (is_coordinator()) warn_of_silent_frontends(warnings);
+  for (const Sweeper& sweeper : sweepers_) {
+    std::ranges::unique_copy(sweeper.warnings(), std::back_inserter(warnings));
   }
-  std::ranges::unique_copy(sweeper_.warnings(), std::back_inserter(warnings));
   if (const auto step = clocks_stepped_back(catalog, view_); step && is_coordinator()) {
     warnings.push_back(*step);
   }
   if (is_coordinator()) {
     delays_.describe(status, warnings);
-    Beam(config_, view_).add_warnings(catalog, warnings);
+    for (const auto& [config, view] : views_.detectors()) {
+      Beam(config, view).add_warnings(catalog, warnings);
+    }
     if (const auto shortfall = copies_.shortfall()) warnings.push_back(*shortfall);
     placer_.describe(status, warnings);
-    for (const auto& [run, what] : sweeper_.waits())
-      status["run_waits"][std::to_string(run)] = what;
+    for (const Sweeper& sweeper : sweepers_ | std::views::reverse) {
+      for (const auto& [run, what] : sweeper.waits())
+        status["run_waits"][std::to_string(run)] = what;
+    }
     if (roster_.is_current()) describe_exposure(catalog, view_, status, warnings);
     // Such a node says so itself, but its answer may not get through.
     for (const auto& [node, limp] : limping_nodes(catalog, view_.hall_time())) {
@@ -197,7 +204,7 @@ void Control::describe(nlohmann::json& status) {
     }
   }
   std::vector<std::string> in_service;
-  for (const NodeId node : view_.peers() | std::views::keys) {
+  for (const NodeId node : views_.whole().peers() | std::views::keys) {
     if (is_in_service(node)) in_service.push_back(node_name(node));
   }
   // On a machine of its own, it must get ready before any storage node has been started.
@@ -223,13 +230,27 @@ void Control::describe(nlohmann::json& status) {
   exports_.describe(status);
 }
 
+void Control::warn_of_silent_frontends(std::vector<std::string>& warnings) const {
+  for (const auto& [config, view] : views_.detectors()) {
+    const DetectorConfig& detector = config.detector;
+    if (keeper_.catalog().open_runs(detector.shape.detector).empty()) continue;
+    for (unsigned module = 0; module < detector.shape.modules; ++module) {
+      if (view.silence(frontend_node(module)) < detector.buffer) continue;
+      warnings.push_back(fmt::format("{} is silent, so trains lack module {}{}",
+                                     config.name_of(frontend_node(module)), module,
+                                     config.detector_number == 0 ? "" : " of " + detector.name));
+    }
+  }
+}
+
 // A retuning of trains that front-ends may have let go could not be applied to them.
 bool Control::comes_too_late(const Command& command) const {
   const auto* retune = std::get_if<Retune>(&command);
-  const DetectorConfig& detector = config_.detector;
-  return retune != nullptr && !keeper_.catalog().open_runs().empty() &&
-         retune->tuning.from <
-             detector.beat.from(newest_train_).train_at(view_.hall_time() - detector.buffer / 2);
+  const DetectorView* tuned = retune == nullptr ? nullptr : views_.find(retune->detector);
+  if (tuned == nullptr || keeper_.catalog().open_runs(retune->detector).empty()) return false;
+  const DetectorConfig& detector = tuned->config.detector;
+  return retune->tuning.from < detector.beat.from(newest_trains_[tuned->config.detector_number])
+                                   .train_at(view_.hall_time() - detector.buffer / 2);
 }
 
 // Verdicts that the log replays after a restart are not news.
@@ -272,25 +293,27 @@ void Control::send_report() {
 
 void Control::answer(NodeId node, const Report& report) {
   const std::uint64_t due = keeper_.feed().on_report(node, report);
+  const unsigned detector = detector_of(node);
   host_.send(node,
              ControlBeat{.identity = keeper_.catalog().identity(),
                          .index = due,
                          .writable = keeper_.writable(),
                          .hindrance = check_.hindrance(),
-                         .newest_train = newest_train_,
+                         .newest_train = newest_trains_.at(detector),
                          .hall_time = view_.knows_the_time() ? std::optional(view_.hall_time())
                                                              : std::nullopt,
                          .log_end = keeper_.catalog().log_end(),
                          .confirmed = copies_.confirmed(),
-                         .frontends = view_.heard_frontends(),
+                         .frontends = views_.detectors().at(detector).view.heard_frontends(),
                          .asked_at = report.now});
 }
 
 // A silent storage node is, until the others have rebuilt its share.
 bool Control::is_in_service(NodeId node) const {
   if (keeper_.copy().furthest().roster().duty_of(node) == Duty::drained) return false;
-  if (view_.peer(node).report.duty == Duty::drained) return false;
-  if (view_.is_up(node) || node.role != Role::storage) return view_.is_up(node);
+  const HallView& view = views_.whole();
+  if (view.peer(node).report.duty == Duty::drained) return false;
+  if (view.is_up(node) || node.role != Role::storage) return view.is_up(node);
   const auto has_a_share_of = [node](const Run& run) { return may_depend_on(run, node.index); };
   return host_.linked(node) ||
          std::ranges::any_of(keeper_.catalog().runs() | std::views::values, has_a_share_of);

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
+
 #include "control/delays/delay_watch.h"
 #include "control/delays/phase_histograms.h"
 #include "control/exports/export_desk.h"
-#include "control/hall_view.h"
+#include "control/hall_views.h"
 #include "control/log/catalog_check.h"
 #include "control/log/catalog_keeper.h"
 #include "control/log/copy_desk.h"
@@ -43,7 +45,7 @@ class Control : public Node {
   void on_link(NodeId peer, bool up) override;
   Duration on_tick() override;
   // A new node is not waited for: it can hold nothing until it has reported.
-  void on_roster() override { view_.follow_roster(host_.now() - HallView::kGrace); }
+  void on_roster() override { views_.follow_roster(host_.now() - HallView::kGrace); }
   // Only for the others to know. It is the log's member that drains.
   void set_duty(Duty duty) { duty_ = duty; }
   void describe(nlohmann::json& status) override;
@@ -54,6 +56,7 @@ class Control : public Node {
   void follow_beam();
   [[nodiscard]] bool comes_too_late(const Command& command) const;
   void count(const Command& command);
+  void warn_of_silent_frontends(std::vector<std::string>& warnings) const;
   void send_report();
   [[nodiscard]] bool is_busy() const;
   void hurry_if_busy();
@@ -63,7 +66,8 @@ class Control : public Node {
 
   Host& host_;
   const Config& config_;
-  HallView view_;
+  HallViews views_;
+  const HallView& view_ = views_.main();
   StorageHealth health_;
   CatalogKeeper keeper_;
   CatalogCheck check_;
@@ -73,7 +77,7 @@ class Control : public Node {
   ReadingsWriter readings_;
   Placer placer_;
   TablePlanner planner_;
-  Sweeper sweeper_;
+  std::deque<Sweeper> sweepers_;  // By detector. The first is also for programs' tracks.
   RoomWatch room_;
   ConstantsWatch constants_{host_, config_, view_, keeper_};
   StreamDealer streams_;
@@ -82,8 +86,8 @@ class Control : public Node {
   PhaseHistograms histograms_;
   VitalsMeter vitals_{host_};
   Duty duty_ = Duty::serving;
-  bool coordinates_ = false;            // As of the last tick.
-  std::optional<Anchor> newest_train_;  // Likewise.
+  bool coordinates_ = false;  // As of the last tick.
+  std::vector<std::optional<Anchor>> newest_trains_;  // Likewise, by detector.
   Instant born_;
   Instant reported_{};
   Instant beam_followed_{};

@@ -23,18 +23,19 @@ struct HallView::Recent {
   void add(NodeId node, const Peer& peer) {
     by_time.emplace(peer.heard, node);
     by_clock.emplace(peer.clock_ahead, node);
-    if (node.role == Role::frontend) frontends.insert(node.index);
+    if (node.role == Role::frontend && detector_of(node) == 0) frontends.insert(node.index);
   }
   void remove(NodeId node, const Peer& peer) {
     by_time.erase({peer.heard, node});
     by_clock.erase({peer.clock_ahead, node});
-    if (node.role == Role::frontend) frontends.erase(node.index);
+    if (node.role == Role::frontend && detector_of(node) == 0) frontends.erase(node.index);
   }
 };
 
-HallView::HallView(Host& host, const Config& config)
+HallView::HallView(Host& host, const Config& config, Scope scope)
     : host_(host),
       config_(config),
+      scope_(scope),
       clock_offset_(clock_offset()),
       recent_(std::make_unique<Recent>()) {
   follow_roster(host.now());
@@ -49,11 +50,16 @@ void HallView::follow_roster(Instant expected_since) {
   std::erase_if(peers_, [&](const auto& entry) { return !config_.has(entry.first); });
   for (const NodeId node : config_.nodes()) {
     if (node.role == Role::device_server) continue;
+    if (scope_ == Scope::one_detector && detector_of(node) != 0) continue;
     peers_.try_emplace(node, Peer{.heard = expected_since, .working = expected_since});
   }
 }
 
 void HallView::note(NodeId node, const Report& report) {
+  if (scope_ == Scope::one_detector && serves_one_detector(node.role)) {
+    if (detector_of(node) != config_.detector_number) return;
+    node = within_detector(node);
+  }
   const auto found = peers_.find(node);
   if (found == peers_.end()) return;
   watch_clock();  // It may be wrong for this report alone.
@@ -81,7 +87,7 @@ const HallView::Recent& HallView::recent() const {
 ModuleSet HallView::heard_frontends() const { return recent().frontends; }
 
 bool HallView::is_up(NodeId node) const {
-  return peer(node).reported && silence(node) < kUpWithin && host_.linked(node);
+  return peer(node).reported && silence(node) < kUpWithin && host_.linked(within_hall(node, config_.detector_number));
 }
 
 std::vector<NodeId> HallView::up(Role role) const {

@@ -25,11 +25,16 @@ class HallView {
   // A node that is silent for this long is taken to hold nothing that must be waited for.
   static constexpr Duration kGrace = 5s;
 
-  HallView(Host& host, const Config& config);
+  // With `one_detector` it has only the front-ends and builders of `config.detector`, by the numbers
+  // that they have for each other.
+  enum class Scope : std::uint8_t { one_detector, whole_hall };
+
+  HallView(Host& host, const Config& config, Scope scope = Scope::one_detector);
   ~HallView();
 
   // Takes in the nodes that the configuration has gained, and forgets those that it has lost.
   void follow_roster(Instant expected_since);
+  // `node` is numbered as in the whole hall.
   void note(NodeId node, const Report& report);
 
   [[nodiscard]] const std::map<NodeId, Peer>& peers() const { return peers_; }
@@ -62,6 +67,7 @@ class HallView {
 
   Host& host_;
   const Config& config_;
+  Scope scope_;
   Duration clock_offset_;  // At the last look.
   Instant clock_jumped_{};
   Instant born_ = host_.now();

@@ -210,9 +210,9 @@ StorageSet Delivery::owing(const Layout& layout) const {
   return nodes;
 }
 
-// A track goes by the table of its run.
+// A program's track goes by the table of its run.
 const StorageTable* Delivery::table() const {
-  const Run* run = context_.view.run(main_of(first_.range.run));
+  const Run* run = context_.view.run(settings_.source ? main_of(first_.range.run) : first_.range.run);
   return run == nullptr ? nullptr : run->table_at(run->cell_first(first_.train));
 }
 
@@ -233,7 +233,7 @@ Layout Delivery::wanted_layout(StorageSet nodes) const {
   const StorageSet resting = advice->relieved - layout.nodes();
   if (may_spare(resting, nodes)) nodes = nodes - resting;
   const StorageSet sound = nodes - advice->relieved;
-  if (const RunId id = first_.range.run; is_track(id)) {
+  if (const RunId id = first_.range.run; settings_.source) {
     layout = {.modules = {layout.modules[track_index(id) % layout.modules.size()]}};
   }
   for (const Part part : pieces_ | std::views::keys) {
@@ -299,7 +299,7 @@ bool Delivery::have_fallen_behind(StorageSet nodes) const {
 // The modules take turns, so that the spare pieces come as real ones would.
 void Delivery::offer_to_trials(unsigned module, const Outgoing& piece) {
   const StorageTable* advice = table();
-  if (advice == nullptr || is_track(first_.range.run) || held_back_ || piece.bytes.empty()) return;
+  if (advice == nullptr || settings_.source || held_back_ || piece.bytes.empty()) return;
   for (const unsigned node : advice->trial_turns | std::views::keys) {
     if ((module + number_) % settings_.shape.modules >= advice->trial_pieces(node, number_) ||
         !context_.host.linked(storage_node(node))) {

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/overloaded.h"
+#include "catalog/tracks.h"
 #include "protocol/train_spans.h"
 
 namespace trainline {
@@ -227,7 +228,7 @@ void Frontend::on_readout(TrainKey train) {
 void Frontend::on_command(const Command& command) {
   recipes_.constants().on_command(command);
   if (const auto* decide = std::get_if<Decide>(&command)) {
-    if (is_track(decide->run)) return;
+    if (!is_of_detector(mirror_.catalog(), decide->run, config_.detector.shape.detector)) return;
     const TrainKey train = decide->verdict.train_key(decide->run);
     if (decide->verdict.saved()) dispatcher_.on_saved(train, decide->verdict);
     cutter_.forget_closed(train);

@@ -37,7 +37,8 @@ std::uint64_t most_constants_bytes(const Config& config, const RunSettings& dark
   std::uint64_t bytes = constants_bytes(shape);
   if (shape.stages() > 1 || renewed != nullptr) {
     // A real detector may name any cell, and what an import gave for all is spread over them.
-    const bool has_all = config.detector.source != DetectorConfig::Source::synthetic ||
+    const bool has_all = shape.detector != DetectorId{} ||
+                         config.detector.source != DetectorConfig::Source::synthetic ||
                          (renewed != nullptr && renewed->settings.imported);
     FloatPlanes planes{.cells = has_all ? 1U : 0U};
     unsigned last_cell = 0;
@@ -73,8 +74,10 @@ std::uint64_t most_modules_on_a_node(const Config& config) {
 
 // Plain constants are up to twice the size of a fragment, and are stored on two nodes.
 std::uint64_t bytes_kept_for_closing(const Config& config) {
-  return std::max(4 * most_modules_on_a_node(config) * config.detector.shape.fragment_bytes(),
-                  bytes_for_moves(config));
+  return sum_over_detectors(config, [](const Config& view) {
+    return std::max(4 * most_modules_on_a_node(view) * view.detector.shape.fragment_bytes(),
+                    bytes_for_moves(view));
+  });
 }
 
 std::uint64_t bytes_for_constants(const Config& config, const Catalog& catalog,

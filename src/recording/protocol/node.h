@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <exception>
 #include <functional>
+#include <string>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -38,6 +39,8 @@ class Host {
   virtual ~Host() = default;
 
   [[nodiscard]] virtual NodeId self() const = 0;
+  // The name that the whole hall has for a node that this one numbers so.
+  [[nodiscard]] virtual std::string name_of(NodeId node) const { return node_name(node); }
   // Stands still while this process does (awake_clock.h), so its own pause times nobody out.
   virtual Instant now() = 0;
   // Goes on through such a pause, and is never set.

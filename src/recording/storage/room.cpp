@@ -36,7 +36,7 @@ std::uint64_t less(std::uint64_t bytes, std::uint64_t taken) {
   return bytes - std::min(bytes, taken);
 }
 
-std::uint64_t bytes_to_seal_a_range(const Config& config, std::uint64_t per_file) {
+std::uint64_t bytes_to_seal_one(const Config& config, std::uint64_t per_file) {
   const std::uint64_t files = most_modules_on_a_node(config) + 2;  // With parity and the ledger.
   const std::uint64_t trains = config.hall.trains_per_file;
   const std::uint64_t frames = config.detector.shape.frames;
@@ -50,8 +50,14 @@ std::uint64_t bytes_to_seal_a_range(const Config& config, std::uint64_t per_file
   return files * (per_file + trains * kBytesPerTrain) + whole_trains * frames * per_frame;
 }
 
+std::uint64_t bytes_to_seal_a_range(const Config& config, std::uint64_t per_file) {
+  return sum_over_detectors(config,
+                            [&](const Config& view) { return bytes_to_seal_one(view, per_file); });
+}
+
 RunId oldest_open(const Catalog& catalog) {
-  return catalog.open_runs().empty() ? catalog.next_run() : *catalog.open_runs().begin();
+  const std::set<RunId>& open = catalog.open_runs_of_all_detectors();
+  return open.empty() ? catalog.next_run() : main_of(*open.begin());
 }
 
 // A range keeps its verdicts in the catalog until it is sealed.
@@ -120,10 +126,10 @@ RoomUse use_of(const Catalog& catalog, const PieceKey& key, bool is_salvaged) {
 
 Forecast forecast_of(const Config& config, const Catalog& catalog, unsigned node, unsigned nodes) {
   Forecast forecast;
-  for (const RunId id : catalog.open_runs()) {
+  for (const RunId id : catalog.open_runs_of_all_detectors()) {
     const Run& run = *catalog.find(id);
     forecast.bytes += bytes_to_come(config, run, node, nodes);
-    if (!run.last && !config.archive.exists()) forecast.endless = id;
+    if (!run.last && !config.archive.exists()) forecast.endless = main_of(id);
   }
   return forecast;
 }
@@ -160,6 +166,10 @@ Room::Room(const Config& config, NodeId self)
       for_indexes_(kRangesToSeal * bytes_to_seal_a_range(config, kBytesPerFile)),
       only_for_closing_(bytes_kept_for_closing(config)),
       largest_piece_(max_piece_bytes(config.detector.shape) * config.hall.block_trains) {
+  for (const FurtherDetector& it : config.further) {
+    largest_piece_ = std::max<std::uint64_t>(largest_piece_,
+                                             max_piece_bytes(it.detector.shape) * it.block_trains);
+  }
   for (unsigned index = 0; index < config.hall.storage; ++index) {
     neighbours_ += same_host(config, self, storage_node(index)) ? 1 : 0;
   }

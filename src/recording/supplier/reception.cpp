@@ -68,7 +68,8 @@ void Reception::report(std::vector<TrainSpan>& spans) const {
 
 const Run* Reception::track_for(TrainId train, WallTime now) const {
   const auto is_for_it = [&](RunId id) {
-    return is_track(id) && catalog().find(id)->settings.source.value().name == source_.name &&
+    const std::optional<SourceSpec>& source = catalog().find(id)->settings.source;
+    return source && source->name == source_.name &&
            catalog().find(main_of(id))->contains(train);
   };
   for (const RunId id : catalog().open_runs_and_tracks() | std::views::reverse) {
@@ -78,7 +79,7 @@ const Run* Reception::track_for(TrainId train, WallTime now) const {
   for (const auto& [id, track] : catalog().runs() | std::views::reverse) {
     const Run& run = *catalog().find(main_of(id));
     if (!run.last) continue;
-    const Duration late = is_track(id) ? track.settings.source.value().late : kMostLate;
+    const Duration late = track.settings.source ? track.settings.source->late : kMostLate;
     const Duration age = now - run.settings.beat.trigger_of(*run.last);
     if (run.settings.has_own_ids() ? age > kMostLate : *run.last < train) break;
     if (is_for_it(id) && (!run.settings.has_own_ids() || age <= late)) return &track;

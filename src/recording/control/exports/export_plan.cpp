@@ -131,11 +131,15 @@ StorageSet writers_of(const Run& run, const Export& copy, StorageSet able,
 std::vector<RangeKey> oldest_ranges(const Catalog& catalog, ArchiveId archive, const Shape& shape,
                                     double bytes, const std::set<ExportId>& left_out) {
   // Should every copy of its constants be lost, they are computed from its frames again.
-  const Run* in_use = dark_in_use(catalog, shape);
+  const auto is_in_use = [&](const Run& run) {
+    const Shape& its = run.settings.shape;
+    return run.settings.dark && (its == shape || its.detector != DetectorId{}) &&
+           dark_in_use(catalog, its) == &run;
+  };
   std::vector<RangeKey> ranges;
   for (const auto& [id, run] : catalog.runs()) {
     const Export* copy = export_to(run, archive);
-    if (copy == nullptr || left_out.contains(copy->id) || &run == in_use) continue;
+    if (copy == nullptr || left_out.contains(copy->id) || is_in_use(run)) continue;
     for (const std::uint32_t range : copy->ranges | std::views::keys) {
       if (ranges.size() == kMostRangesInAJob || bytes <= 0) return ranges;
       if (!may_be_freed(run, range, *copy) || run.placement(range)->is_freed()) continue;

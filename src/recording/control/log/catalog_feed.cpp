@@ -28,10 +28,10 @@ bool concerns(Audience audience, NodeId node, bool waiting) {
          (audience == Audience::frontends && node.role == Role::frontend);
 }
 
-Audience audience_of(const Command& command) {
+Audience audience_of(const Command& command, const Catalog& catalog) {
   if (!is_routine(command)) return Audience::all;
   const auto* decide = std::get_if<Decide>(&command);
-  return decide != nullptr && !is_track(decide->run) ? Audience::frontends : Audience::waiting;
+  return decide != nullptr && !catalog.find(decide->run)->settings.source ? Audience::frontends : Audience::waiting;
 }
 
 std::size_t memory_of(const Bytes& entry) { return entry.size() + kBytesBesideAnEntry; }
@@ -39,7 +39,7 @@ std::size_t memory_of(const Bytes& entry) { return entry.size() + kBytesBesideAn
 }  // namespace
 
 void CatalogFeed::Effects::note(const Command& command, const Catalog& catalog) {
-  audience = std::max(audience, audience_of(command));
+  audience = std::max(audience, audience_of(command, catalog));
   if (const auto* record = std::get_if<RecordReadings>(&command)) values_of.insert(record->run);
   if (const auto* place = std::get_if<Place>(&command)) {
     ledgers[place->range] = catalog.placement(place->range)->ledger;

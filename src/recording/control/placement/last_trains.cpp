@@ -95,9 +95,9 @@ double source_bytes_on_one_node(const Catalog& catalog, const RunSettings& setti
   };
   for (const SourceSpec& source : new_sources) add(source, nullptr, to_come(source));
   for (const RunId id : catalog.open_runs_and_tracks()) {
-    if (!is_track(id)) continue;
     const Run& track = *catalog.find(id);
-    const SourceSpec& source = track.settings.source.value();
+    if (!track.settings.source) continue;
+    const SourceSpec& source = *track.settings.source;
     const bool goes_on = run != nullptr && main_of(id) == run->id;
     add(source, &track, trains_owed(catalog, track) + (goes_on ? to_come(source) : 0));
   }

@@ -191,7 +191,7 @@ void Placer::move_settled(Scan& scan) {
 void Placer::rescue_constants(Scan& scan) {
   const Catalog& catalog = keeper_.catalog();
   const StorageSet working = scan.storages.working;
-  for (const RunId id : catalog.open_runs()) {
+  for (const RunId id : catalog.open_runs_of_all_detectors()) {
     const Run& run = *catalog.find(id);
     const RangeKey range{run.settings.dark_run, RangeKey::kConstants};
     if (!run.settings.redundancy || proposed_at_.contains(range) || !constants_.shortfall(run) ||
@@ -396,7 +396,7 @@ std::optional<Place> Placer::add_spares(RangeKey range, const Run& run, const Ru
       dark_in_use(catalog, run.settings.shape) != &run) {
     return std::nullopt;
   }
-  const double part = catalog.open_runs().empty() ? kRoomForSpares : kRoomForSparesBesideRun;
+  const double part = catalog.open_runs_of_all_detectors().empty() ? kRoomForSpares : kRoomForSparesBesideRun;
   std::map<unsigned, double> rooms = rooms_of(config_, view_, spared.nodes);
   for (const unsigned node : spared.nodes.members()) {
     if (static_cast<double>(bytes_of_constants_on(node, run, spared)) > part * rooms[node]) {

@@ -72,12 +72,20 @@ double source_footprint(const RunSettings& rule, StorageSet nodes, const SourceS
          (copies + nodes.size()) * kBytesPerFile / trains_per_file;
 }
 
+// Likewise of a further detector, for each train of a run with this rule.
+double detector_footprint(const Catalog& catalog, const RunSettings& rule, StorageSet nodes,
+                          const RunSettings& detector, const Run* track) {
+  return expected_piece_footprint(catalog, detector, track) *
+         (detector.shape.modules + parity_rows(catalog.rule_for(detector), nodes)) *
+         rule.beat.step / detector.beat.step;
+}
+
 // Trains that have been triggered, and that sources may yet hand in.
 double bytes_still_owed(const Catalog& catalog, const RunSettings& rule, StorageSet nodes) {
   double bytes = 0;
   for (const RunId id : catalog.open_runs_and_tracks()) {
-    if (!is_track(id)) continue;
     const Run& track = *catalog.find(id);
+    if (!track.settings.source) continue;
     bytes += trains_owed(catalog, track) *
              source_footprint(rule, nodes, track.settings.source.value(), &track);
   }
@@ -219,7 +227,12 @@ double sources_footprint(const Catalog& catalog, const RunSettings& rule, Storag
   };
   for (const SourceSpec& source : new_sources) add(source, nullptr);
   for (const RunId id : run == nullptr ? std::vector<RunId>{} : track_ids(*run)) {
-    add(catalog.find(id)->settings.source.value(), catalog.find(id));
+    const Run& track = *catalog.find(id);
+    if (track.settings.source) {
+      add(*track.settings.source, &track);
+    } else {
+      bytes += detector_footprint(catalog, rule, nodes, track.settings, &track);
+    }
   }
   return bytes;
 }
@@ -253,14 +266,18 @@ double trains_until_heeded(const HallView& view, const RunSettings& settings) {
 std::optional<RoomForecast> forecast_room(const Config& config, const Catalog& catalog,
                                           const HallView& view, const RunSettings& settings,
                                           const Run* run,
-                                          const std::vector<SourceSpec>& new_sources) {
+                                          const std::vector<SourceSpec>& new_sources,
+ std::span<const RunSettings> new_detectors) {
   const std::optional<StorageSet> nodes = nodes_in_use(config, view);
   const RunSettings rule = catalog.rule_for(settings);
   if (!nodes || !meets_floor(rule, *nodes)) return std::nullopt;
   const ValueSizes values = value_sizes(catalog, run);
   // Each piece of frames stands for its share of the sources' pieces and the ledgers too.
-  const double beside_frames =
-      (sources_footprint(catalog, rule, *nodes, run, new_sources) + values.usual * nodes->size()) /
+  double of_sources = sources_footprint(catalog, rule, *nodes, run, new_sources);
+  for (const RunSettings& detector : new_detectors) {
+    of_sources += detector_footprint(catalog, rule, *nodes, detector, nullptr);
+  }
+  const double beside_frames = (of_sources + values.usual * nodes->size()) /
       (settings.shape.modules + parity_rows(rule, *nodes));
   const double usual = expected_piece_size(catalog, settings, run);
   const double grown = run == nullptr ? 0 : std::max(0.0, recent_piece_size(*run) - usual);

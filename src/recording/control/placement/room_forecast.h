@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 
 #include "catalog/catalog.h"
 #include "control/hall_view.h"
@@ -38,7 +39,8 @@ double trains_until_heeded(const HallView& view, const RunSettings& settings);
 std::optional<RoomForecast> forecast_room(const Config& config, const Catalog& catalog,
                                           const HallView& view, const RunSettings& settings,
                                           const Run* run = nullptr,
-                                          const std::vector<SourceSpec>& new_sources = {});
+                                          const std::vector<SourceSpec>& new_sources = {},
+ std::span<const RunSettings> new_detectors = {});
 
 // Whether so many storage nodes are full that trains with these settings cannot be stored.
 bool is_storage_full(const HallView& view, const RunSettings& settings);

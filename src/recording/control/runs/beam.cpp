@@ -18,7 +18,7 @@ constexpr std::size_t kFewLandmarks = 2;
 
 }  // namespace
 
-Beam::Beam(const Config& config, const HallView& view) : detector_(config.detector), view_(view) {
+Beam::Beam(const Config& config, const HallView& view) : config_(config), detector_(config.detector), view_(view) {
   if (!detector_.gives_train_ids()) return;
   now_ = view.hall_time();
   for (const NodeId node : view.up(Role::frontend)) {
@@ -53,6 +53,10 @@ std::optional<Anchor> Beam::newest() const {
   return Anchor{newest.train, is_silent(steady_) ? now_ : std::min(newest.time, now_)};
 }
 
+bool Beam::is_off() const {
+  return detector_.gives_train_ids() && (modules_.empty() || is_silent(lead_));
+}
+
 std::string Beam::hindrance() const {
   if (!detector_.gives_train_ids() || detector_.sends_series()) return {};
   const std::vector<NodeId> frontends = view_.up(Role::frontend);
@@ -60,7 +64,7 @@ std::string Beam::hindrance() const {
   for (const NodeId node : frontends) {
     const std::string& complaint = view_.peer(node).report.frontend.complaint;
     if (!complaint.empty())
-      complaints.push_back(fmt::format("at {}, {}", node_name(node), complaint));
+      complaints.push_back(fmt::format("at {}, {}", config_.name_of(node), complaint));
   }
   // A front-end that has just started may be going through old packets.
   const bool is_silence = modules_.empty() || is_silent(lead_) ||
@@ -144,7 +148,7 @@ TrainId Beam::passed(const Run& run) const {
 
 std::vector<Command> Beam::consequences(const Catalog& catalog) const {
   std::vector<Command> commands;
-  for (const RunId id : catalog.open_runs()) {
+  for (const RunId id : catalog.open_runs(detector_.shape.detector)) {
     if (const std::optional<StopRun> end = end_of(*catalog.find(id))) commands.emplace_back(*end);
   }
   if (detector_.sends_series()) {
@@ -160,9 +164,9 @@ std::vector<Command> Beam::consequences(const Catalog& catalog) const {
     const TrainId now = lead_.sending->newest.train;
     const bool has_begun_anew = lead_.sending->landmarks.size() <= kFewLandmarks;
     const FollowIds follow{
-        catalog.newest_tuning().revision, now,
+        catalog.newest_tuning(detector_.shape.detector).revision, now,
         has_begun_anew ? now : now + (kLongestNotice / beat.period + 3) * beat.step,
-        tuning_horizon(beat, now)};
+        tuning_horizon(beat, now), detector_.shape.detector};
     if (catalog.would_change(follow)) commands.emplace_back(follow);
   }
   return commands;
@@ -213,12 +217,12 @@ std::optional<StopRun> Beam::end_of(const Run& run) const {
 }
 
 void Beam::add_warnings(const Catalog& catalog, std::vector<std::string>& warnings) const {
-  if (const TrainId train = catalog.cancelled_tuning(); train != TrainId{}) {
+  if (const TrainId train = catalog.cancelled_tuning(detector_.shape.detector); train != TrainId{}) {
     warnings.push_back(fmt::format(
         "the tuning for train {} was cancelled, because the train IDs began anew; tune again",
         raw(train)));
   }
-  for (const RunId id : catalog.open_runs()) {
+  for (const RunId id : catalog.open_runs(detector_.shape.detector)) {
     const Run& run = *catalog.find(id);
     if (!run.settings.has_own_ids() || run.settings.is_armed() || !has_triggers_left(run, now_))
       continue;
@@ -226,7 +230,8 @@ void Beam::add_warnings(const Catalog& catalog, std::vector<std::string>& warnin
     if (newest < run.last.value_or(kNoHorizon) && !view_.up(Role::frontend).empty() &&
         (modules_.empty() || is_silent(lead_))) {
       warnings.push_back(
-          fmt::format("no train has come since {}, and the run waits for the next", raw(newest)));
+          is_track(id) ? fmt::format("no train is coming from {}, so the run lacks it", detector_.name)
+          : fmt::format("no train has come since {}, and the run waits for the next", raw(newest)));
     }
   }
   for (const Module& module : modules_) {
@@ -278,7 +283,7 @@ bool Beam::is_far_off(const Module& module) const {
 std::string Beam::doubt_about(const Module& module) const {
   const Duration late = lateness(module);
   if (is_silent(module) || abs(late) <= detector_.arrivals_within(module.sending->span)) return {};
-  const std::string name = node_name(frontend_node(module.index));
+  const std::string name = config_.name_of(frontend_node(module.index));
   if (is_far_off(module)) {
     return fmt::format(
         "{} gets train ID {} when the other modules get {}; no train can have modules whose train "
@@ -291,7 +296,7 @@ std::string Beam::doubt_about(const Module& module) const {
       "feed and its clock, and start all modules together (if its packets only take longer, raise "
       "detector.arrival_tolerance_s)",
       name, to_seconds(abs(late)), late > 0ns ? "later" : "earlier",
-      node_name(frontend_node(lead_.index)));
+      config_.name_of(frontend_node(lead_.index)));
 }
 
 }  // namespace trainline

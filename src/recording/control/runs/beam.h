@@ -19,6 +19,8 @@ class Beam {
   // What most modules have, to count on from. In a pause its time is the present.
   [[nodiscard]] std::optional<Anchor> newest() const;
 
+  // The detector gives its own IDs, and none are coming.
+  [[nodiscard]] bool is_off() const;
   // Why no run can start now. Empty if one can.
   [[nodiscard]] std::string hindrance() const;
   // Fills in what a new run takes from the detector.
@@ -52,6 +54,7 @@ class Beam {
   [[nodiscard]] std::string doubt_about(const Module& module) const;
   [[nodiscard]] std::optional<StopRun> end_of(const Run& run) const;
 
+  const Config& config_;
   const DetectorConfig& detector_;
   const HallView& view_;
   WallTime now_{};

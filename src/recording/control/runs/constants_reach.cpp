@@ -87,7 +87,7 @@ const ConstantsReach::Holders& ConstantsReach::holders_of(const Run& dark) {
     return kept->second;
   }
   // Open runs seldom use more than two.
-  if (holders_.size() > catalog_.open_runs().size()) holders_.clear();
+  if (holders_.size() > catalog_.open_runs_of_all_detectors().size()) holders_.clear();
   RunSettings rule = rule_of(dark, placement);
   Holders holders{dark.uid, placement.epoch, placement.version, by_module(rule, placement.nodes),
                   std::vector<StorageSet>(rule.shape.modules)};

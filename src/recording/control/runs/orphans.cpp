@@ -88,7 +88,7 @@ void Orphans::watch_storage() {
   if (std::exchange(is_storage_out_, is_out) && is_out) storage_out_at_ = view_.hall_time();
 }
 
-std::vector<Orphan> Orphans::find(const Run& run) const {
+std::vector<Orphan> Orphans::find(const Run& run, const Run& whole) const {
   const Beat& beat = run.settings.beat;
   const WallTime now = view_.hall_time();
   TrainId newest = beat.train_at(now - config_.detector.buffer);
@@ -115,8 +115,15 @@ std::vector<Orphan> Orphans::find(const Run& run) const {
       before_start = std::min(before_start, *reached);
     }
     if (run.settings.is_armed()) before_start = {};  // No clock tells how many images were taken.
+    // A further detector that sends nothing is not waited for once its run has gone on without it.
+    TrainId left_behind{};
+    if (is_track(run.id)) {
+      const Duration wait = run.settings.is_armed() ? config_.recovery.patience
+                                                    : config_.detector.buffer + HallView::kGrace;
+      left_behind = std::min(whole.newest_decided, whole.settings.beat.train_at(now - wait));
+    }
     newest = std::min(run.last.value_or(kNoHorizon),
-                      std::max({beam.passed(run), long_ago, before_start}));
+                      std::max({beam.passed(run), long_ago, before_start, left_behind}));
   }
   const Reason unreported =
       view_.up(Role::frontend).empty() ? Reason::frontend_silent : Reason::not_read_out;

@@ -33,7 +33,7 @@ class Orphans {
   // Call it once in each sweep.
   void watch_storage();
   // Oldest first.
-  [[nodiscard]] std::vector<Orphan> find(const Run& run) const;
+  [[nodiscard]] std::vector<Orphan> find(const Run& run, const Run& whole) const;
   // These two complete a verdict with what the front-ends say. `lost` is of a single train.
   void explain_partial(const Run& run, TrainId orphan, Verdict& verdict) const;
   void explain_lost(Verdict& lost) const;

@@ -52,9 +52,10 @@ std::optional<Objection> lack_of_statements(const Config& config, const Catalog&
         "state {} and restart the hall{}", keys,
         settings.unstated.gain ? " (imported gains of all modules do for adu_per_photon)" : ""));
   }
-  const Tuning& newest = catalog.newest_tuning();
+  const Tuning& newest = catalog.newest_tuning(settings.shape.detector);
   if (const auto options = untuned(newest, keep); !options.empty()) {
-    steps.push_back(fmt::format("run `trainline tune {}`", fmt::join(options, " ")));
+    steps.push_back(fmt::format("run `trainline tune {}{}`", fmt::join(options, " "),
+                                config.detector_number == 0 ? "" : " --detector " + config.detector.name));
   }
   if (!steps.empty()) {
     return Objection{Objection::Kind::for_now,
@@ -65,7 +66,7 @@ std::optional<Objection> lack_of_statements(const Config& config, const Catalog&
   if (settings.is_armed()) return std::nullopt;  // It begins with the newest tuning.
   // The run begins with this train or a later one, and each tuning keeps what was stated before it.
   const TrainId next = settings.beat.train_at(view.hall_time()) + settings.beat.step;
-  if (untuned(catalog.tuning_at(next, tuning_horizon(settings.beat, next)), keep).empty()) {
+  if (untuned(catalog.tuning_at(next, tuning_horizon(settings.beat, next), settings.shape.detector), keep).empty()) {
     return std::nullopt;
   }
   return Objection{Objection::Kind::passing,

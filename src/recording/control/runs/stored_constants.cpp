@@ -11,6 +11,7 @@
 #include "catalog/layout.h"
 #include "catalog/margin.h"
 #include "catalog/run_queue.h"
+#include "catalog/tracks.h"
 #include "catalog/trigger_time.h"
 
 namespace trainline {
@@ -123,13 +124,19 @@ void ConstantsWatch::on_tick(bool coordinates) {
   const Catalog& catalog = keeper_.catalog();
   std::vector<const Run*> queue;
   if (!catalog.open_runs().empty()) queue = run_queue(catalog, view_.hall_time());
-  const Run* run = queue.empty() ? nullptr : queue.front();
   // Raw frames are whole without constants. And while no train can be saved, none comes to harm.
-  if (run == nullptr || run->settings.processing == Processing::raw ||
-      !meets_floor(catalog.rule_for(run->settings), view_.working_storage()) ||
-      !loss_of_constants(catalog, view_, run->settings)) {
-    return missed_since_.reset();
-  }
+  const auto misses_them = [&](RunId id) {
+    const Run& part = *catalog.find(id);
+    return part.settings.processing != Processing::raw &&
+           (!is_track(id) || part.end_cause == EndCause::none) &&
+           meets_floor(catalog.rule_for(part.settings), view_.working_storage()) &&
+           loss_of_constants(catalog, view_, part.settings);
+  };
+  const std::vector<RunId> parts = queue.empty() ? std::vector<RunId>{} : with_tracks(*queue.front());
+  const auto missing = std::ranges::find_if(parts, misses_them);
+  if (missing == parts.end()) return missed_since_.reset();
+  const Run* run = catalog.find(*missing);
+  if (is_track(run->id)) queue = {run};  // The other detectors go on.
   missed_since_ = missed_since_.value_or(now);
   const bool is_lost = !destroyed_constants(*catalog.find(run->settings.dark_run)).empty() ||
                        now - *missed_since_ > config_.recovery.patience;

@@ -122,7 +122,7 @@ void Suppliers::add_warnings(const Catalog& catalog, std::vector<std::string>& w
   const auto speaks = [this](const Supplier* it) { return host_.now() - it->heard < kHeardWithin; };
   for (const RunId id : catalog.open_runs_and_tracks()) {
     const Run& track = *catalog.find(id);
-    if (!is_track(id) || std::ranges::any_of(of(track), speaks)) continue;
+    if (!track.settings.source || std::ranges::any_of(of(track), speaks)) continue;
     warnings.push_back(fmt::format("no program is connected for the source {}, so run {} lacks it",
                                    track.settings.source.value().name, run_number(id)));
   }

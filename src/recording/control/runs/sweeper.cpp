@@ -99,14 +99,14 @@ void Sweeper::on_tick(bool is_coordinator) {
     return;
   }
 
-  if (is_coordinator) suppliers_.add_warnings(keeper_.catalog(), warnings_);
+  if (is_coordinator && config_.detector_number == 0) suppliers_.add_warnings(keeper_.catalog(), warnings_);
   std::map<RangeKey, std::vector<Orphan>> due;
   const Instant heard_enough = heard_enough_until();
   for (const RunId id : keeper_.catalog().open_runs_and_tracks()) {
-    if (!is_coordinator && !is_track(id)) continue;
     const Run& run = *keeper_.catalog().find(id);
+    if (!sweeps(run) || (!is_coordinator && !run.settings.source)) continue;
     std::vector<Orphan> orphans =
-        is_track(id) ? suppliers_.find_orphans(keeper_.catalog(), run) : orphans_.find(run);
+        run.settings.source ? suppliers_.find_orphans(keeper_.catalog(), run) : orphans_.find(run, *keeper_.catalog().find(main_of(id)));
     for (const Orphan& orphan : orphans) {
       orphaned_.insert(*orphaned_before.try_emplace({id, orphan.train}, swept_).first);
     }
@@ -144,12 +144,20 @@ void Sweeper::on_tick(bool is_coordinator) {
   }
 }
 
+// The main detector's sweeper also takes the tracks of detectors that have left the hall.
+bool Sweeper::sweeps(const Run& run) const {
+  const DetectorId detector = run.settings.shape.detector;
+  const auto has_it = [&](const FurtherDetector& it) { return it.detector.shape.detector == detector; };
+  return config_.detector_number == 0 ? std::ranges::none_of(config_.further, has_it)
+                                      : detector == config_.detector.shape.detector;
+}
+
 // A source often leaves trains out, and one that it has stored can be read from the other nodes.
 // Of the detector's trains, a slow disk may have the modules that they lack.
 bool Sweeper::can_do_without_slow_disks(const Survey& survey) const {
   const Catalog& catalog = keeper_.catalog();
   const Run* run = catalog.find(survey.range.run);
-  if (run == nullptr || !is_track(run->id)) return false;
+  if (run == nullptr || !run->settings.source) return false;
   const TrainId first = run->range_first(survey.range.index);
   const StorageSet speakers = speakers_for(view_, *run, first);
   const StorageSet heard = (speakers & survey.answered) - survey.failed - survey.withholding;
@@ -159,7 +167,7 @@ bool Sweeper::can_do_without_slow_disks(const Survey& survey) const {
 
 // Builders are at work, and their verdicts have no way here.
 bool Sweeper::is_cut_off() const {
-  return view_.up(Role::frontend).empty() && view_.up(Role::builder).empty() &&
+  return whole_.up(Role::frontend).empty() && whole_.up(Role::builder).empty() &&
          std::ranges::any_of(view_.up(Role::storage), [&](NodeId node) {
            return view_.peer(node).report.storage.has_builders;
          });
@@ -220,7 +228,7 @@ std::optional<TrainId> Sweeper::earlier_end(const Run& run,
   const TrainId last =
       std::min(beat.train_at(view_.hall_time()),
                std::max(stored, beat.train_at(went_down + config_.recovery.patience)));
-  if (run.last && *run.last <= std::max(last, run.newest_decided)) return std::nullopt;
+  if (run.last && *run.last <= std::max(last, earliest_end(keeper_.catalog(), run))) return std::nullopt;
   return last;
 }
 
@@ -268,7 +276,7 @@ void Sweeper::decide(const Survey& survey, const std::vector<Orphan>& orphans) {
 
 void Sweeper::lose(const Run& run, const Verdict& loss, std::span<const Orphan> alike,
                    const ReportEdges& edges, std::vector<Verdict>& verdicts) const {
-  if (is_track(run.id)) return verdicts.push_back(loss);
+  if (run.settings.source) return verdicts.push_back(loss);
   std::optional<Verdict> explained;
   for (const Orphan& orphan : alike) {
     if (!explained || edges.part(explained->train, orphan.train)) {
@@ -367,7 +375,7 @@ std::optional<Verdict> Sweeper::decide(const Run& run, const Survey& survey, Sto
                      .outcome = Outcome::lost,
                      .reason = is_unproven ? Reason::given_up : orphan.reason};
   Verdict verdict = adoption.safe.value_or(lost);
-  if (is_track(run.id)) take_time(*keeper_.catalog().find(main_of(run.id)), verdict);
+  if (run.settings.source) take_time(*keeper_.catalog().find(main_of(run.id)), verdict);
   if (verdict.outcome != Outcome::complete) {
     verdict.more_on = nodes_with_more(run, survey, orphan.train, verdict);
     verdict.maybe_more_on = unheard | (all & survey.failed);
@@ -452,6 +460,7 @@ void Sweeper::note_waits() {
   const Catalog& catalog = keeper_.catalog();
   for (const RunId id : catalog.open_runs_and_tracks()) {
     const Run& run = *catalog.find(id);
+    if (!sweeps(run)) continue;
     std::optional<std::string> wait = wait_for_storage(run);
     if (auto for_constants = gate_.wait_of(run); !wait) wait = std::move(for_constants);
     if (!wait || !waits_.try_emplace(run_number(id), *wait).second) continue;

@@ -26,8 +26,10 @@ namespace trainline {
 // and one that an outage has left in doubt (storage_word.h).
 class Sweeper {
  public:
-  Sweeper(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper)
-      : host_(host), config_(config), view_(view), keeper_(keeper), surveyor_(host) {}
+  // It sweeps for the detector of `config` and `view`, and with the main one for programs too.
+  Sweeper(Host& host, const Config& config, const HallView& view, const HallView& whole,
+          CatalogKeeper& keeper)
+      : host_(host), config_(config), view_(view), whole_(whole), keeper_(keeper), surveyor_(host) {}
 
   bool on_message(NodeId from, const Message& message) {
     return surveyor_.on_message(from, message);
@@ -56,6 +58,7 @@ class Sweeper {
   };
 
   void note_progress(const Run& run, const Survey& survey, TrainId train);
+  [[nodiscard]] bool sweeps(const Run& run) const;
   void prolong_salvage();
   void note_waits();
   [[nodiscard]] std::optional<std::string> wait_for_storage(const Run& run) const;
@@ -84,6 +87,7 @@ class Sweeper {
   Host& host_;
   const Config& config_;
   const HallView& view_;
+  const HallView& whole_;
   CatalogKeeper& keeper_;
   Surveyor surveyor_;
   Orphans orphans_{config_, view_};

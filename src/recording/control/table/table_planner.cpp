@@ -102,7 +102,7 @@ void TablePlanner::on_tick(bool health_has_changed) {
     return;
   }
   planned_ = host_.now();
-  for (const RunId id : keeper_.catalog().open_runs()) {
+  for (const RunId id : keeper_.catalog().open_runs_of_all_detectors()) {
     const Run& run = *keeper_.catalog().find(id);
     std::uint32_t revision = run.tables.empty() ? 0 : run.tables.back().revision;
     std::vector<Command> commands;
@@ -221,7 +221,7 @@ std::optional<StorageTable> TablePlanner::next_table(const Run& run,
 bool TablePlanner::helps_to_relieve(const StorageHealth::Patients& late, double gain) const {
   StorageHealth::Patients patients = health_.patients();
   patients.insert(late.begin(), late.end());
-  return std::ranges::any_of(keeper_.catalog().open_runs(), [&](RunId id) {
+  return std::ranges::any_of(keeper_.catalog().open_runs_of_all_detectors(), [&](RunId id) {
     const Run& run = *keeper_.catalog().find(id);
     if (run.tables.empty()) return false;
     const Allowances rooms = rooms_in(run);
@@ -252,7 +252,7 @@ bool TablePlanner::helps_to_relieve(const StorageHealth::Patients& late, double 
 
 StorageSet TablePlanner::given_spare_pieces() const {
   StorageSet nodes;
-  for (const RunId id : keeper_.catalog().open_runs()) {
+  for (const RunId id : keeper_.catalog().open_runs_of_all_detectors()) {
     const Run& run = *keeper_.catalog().find(id);
     if (run.tables.empty() || run.all_decided()) continue;
     for (const unsigned node : run.tables.back().trial_turns | std::views::keys) nodes.insert(node);

@@ -40,7 +40,7 @@ Duration ClockedSource::on_tick() {
   read_next();
   if (demand_->windows.empty()) return Duration::max();
   const WallTime now = hall_time();
-  const TrainId next = group_.end_up_to(detector_.beat.train_at(now)) + group_.trains();
+  const TrainId next = group_.end_up_to(detector_.beat.train_at(now)) + group_.trains() * detector_.beat.step;
   return detector_.beat.trigger_of(next) - now;
 }
 
@@ -76,7 +76,7 @@ void ClockedSource::read_next() {
       orders.push_back(*order);
     }
   }
-  lag_ = orders.empty() ? 0 : due - orders.front().train;
+  lag_ = orders.empty() ? 0 : (due - orders.front().train) / detector_.beat.step;
   if (orders.empty()) {
     if (const std::optional<Order> sample = next_sample()) orders.push_back(*sample);
   }
@@ -88,8 +88,9 @@ void ClockedSource::move_cursors(TrainId newest) {
   std::erase_if(next_, [this](const auto& entry) {
     return std::ranges::count(demand_->windows, entry.first, &Demand::Window::run) == 0;
   });
-  const std::uint64_t kept = detector_.slots();
-  const TrainId oldest = std::max(born_, newest - std::min(raw(newest), kept)) + 1;
+  const std::uint64_t step = detector_.beat.step;
+  const std::uint64_t kept = detector_.slots() * step;
+  const TrainId oldest = std::max(born_, newest - std::min(raw(newest), kept)) + step;
   // If most modules must skip trains, each would miss others, and no train would be whole. So all
   // go on from the same train, once in each buffer's time.
   const TrainId common = newest - raw(newest) % kept;
@@ -103,10 +104,10 @@ void ClockedSource::move_cursors(TrainId newest) {
       shed_at_ = host_.now();
       shed_before_ = common;
     }
-    for (; !was_interrupted && window.contains(next) && next < oldest; ++next) {
+    for (; !was_interrupted && window.contains(next) && next < oldest; next = next + step) {
       if (demand_->lacks({window.run, next})) intake_->skip_train(next);
     }
-    next = std::max({std::min(next, newest + 1), window.first, oldest});
+    next = std::max({std::min(next, newest + step), window.first, oldest});
   }
 }
 
@@ -114,7 +115,7 @@ std::optional<ClockedSource::Order> ClockedSource::next_train(TrainId newest) {
   for (const Demand::Window& window : demand_->windows) {
     for (TrainId& next = next_.at(window.run); next <= newest && window.contains(next);) {
       const TrainId train = next;
-      ++next;
+      next = next + detector_.beat.step;
       if (demand_->lacks({window.run, train})) {
         return Order{train, frames_of(detector_.shape, window.pulses), window.shutter_closed,
                      window.pulses};

@@ -144,7 +144,7 @@ Duration Digitizer::take_images(SeriesIntake& series) {
 }
 
 void Digitizer::on_peek(NodeId builder, const Peek& peek) {
-  if (!catalog_.open_runs().empty()) return samples_.refuse(builder, peek);
+  if (!catalog_.open_runs(detector_.shape.detector).empty()) return samples_.refuse(builder, peek);
   samples_.add(builder, peek);
   if (series_) return samples_.answer(peek.train, series_->take_sample(peek.frames), {});
   for (const Waiting& waiting : waiting_ | std::views::values) {
@@ -278,7 +278,7 @@ std::vector<std::pair<TrainId, ReadoutFault>> Digitizer::absent_trains() {
 WhyGone Digitizer::account_of(const ReadoutFault& fault) const {
   if (fault.cause.empty()) return {fault.reason, fault.lost_packets};
   return {fault.reason, fault.lost_packets,
-          fmt::format("at {}, the detector {:.300}", node_name(host_.self()), fault.cause)};
+          fmt::format("at {}, the detector {:.300}", host_.name_of(host_.self()), fault.cause)};
 }
 
 std::string Digitizer::complaint() {
@@ -350,9 +350,9 @@ std::vector<std::string> Digitizer::warnings() {
 }
 
 void Digitizer::state_demand() {
-  std::erase_if(shares_, [&](const auto& it) { return !catalog_.open_runs().contains(it.first); });
+  std::erase_if(shares_, [&](const auto& it) { return !catalog_.open_runs(detector_.shape.detector).contains(it.first); });
   demand_.windows.clear();
-  for (const RunId id : catalog_.open_runs()) {
+  for (const RunId id : catalog_.open_runs(detector_.shape.detector)) {
     const Run& run = *catalog_.find(id);
     const auto [share, is_news] =
         shares_.try_emplace(id, Share{newest_train(), is_abandoned(run, patience_)});
@@ -691,7 +691,7 @@ std::set<TrainKey> Digitizer::on_their_way() const {
 
 bool Digitizer::lacks(TrainKey train) const {
   const auto known = cutter_.standing_of(train);
-  return catalog_.open_runs().contains(train.run) && !catalog_.is_closed(train) &&
+  return catalog_.open_runs(detector_.shape.detector).contains(train.run) && !catalog_.is_closed(train) &&
          !is_on_its_way(train) && (!known || known->may_still_come());
 }
 

@@ -34,7 +34,7 @@ Duration ModuleRecipes::on_tick() {
   receiver_.on_tick();
   reader_.on_tick();
   constants_.on_tick();
-  if (catalog_.open_runs().empty()) encoders_.clear();
+  if (catalog_.open_runs_of_all_detectors().empty()) encoders_.clear();
   return constants_.is_done() ? Duration::max() : kTickWhileLoading;
 }
 

@@ -20,7 +20,7 @@ void ConstantsLoader::on_tick(RunId also) {
   if (also != RunId{}) wanted.insert(also);
   in_use_ = choice_.get();
   if (in_use_ != RunId{}) wanted.insert(in_use_);
-  for (const RunId run : catalog_.open_runs()) {
+  for (const RunId run : catalog_.open_runs(shape_.detector)) {
     const RunSettings& settings = catalog_.find(run)->settings;
     if (settings.shape != shape_) continue;
     if (settings.needs_constants()) wanted.insert(settings.dark_run);
@@ -36,7 +36,7 @@ void ConstantsLoader::on_tick(RunId also) {
         set.modules.push_back({{constants_key(id, module), dark->constants.at(module).digest}, {}});
       }
     }
-    if (catalog_.open_runs().empty() && host_.now() - set.demanded_at > kKeepDemanded) {
+    if (catalog_.open_runs(shape_.detector).empty() && host_.now() - set.demanded_at > kKeepDemanded) {
       drop_demanded(set);
     }
   }

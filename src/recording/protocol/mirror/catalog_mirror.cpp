@@ -245,7 +245,7 @@ void CatalogMirror::send_report(std::optional<NodeId> only) {
   Report report{.now = host_.wall(), .uptime = host_.now() - born_};
   if (host_.self().role != Role::client) {
     report.position = position_of(furthest());
-    report.vitals = vitals_.read(!catalog_.open_runs().empty());
+    report.vitals = vitals_.read(!catalog_.open_runs_of_all_detectors().empty());
   }
   for (unsigned control = 0; control < controls_.size(); ++control) {
     const Stamp end = controls_[control].beat.log_end;
