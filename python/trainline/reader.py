@@ -38,14 +38,20 @@ class FetchedRun:
     can be pickled for other processes."""
 
     def __init__(
-        self, folder: str | PathLike[str], threads: int | None = None, *, partial: bool = False
+        self,
+        folder: str | PathLike[str],
+        threads: int | None = None,
+        *,
+        partial: bool = False,
+        _track: int = 0,
     ) -> None:
         if threads is not None and threads < 1:
             raise Invalid(f"threads must be at least 1, not {threads}")
         self.folder = Path(folder).resolve()
         self._threads = threads
         self._spare: deque[NDArray[np.uint8]] = deque(maxlen=1)
-        self._reader = _core.RunReader(self.folder)
+        self._track = _track
+        self._reader = _core.RunReader(self.folder, _track)
         number, processing, trains, modules, planes, rows, cols, pixel = self._reader.facts()
         self.number = number
         self.processing = processing
@@ -57,11 +63,17 @@ class FetchedRun:
         self._identity, is_fetched, gaps = self._reader.standing()
         self.sources: dict[str, tuple[int, ...]] = {}
         """The further sources, each with the IDs of the trains that it has, rising."""
-        for reader in self._reader.open_sources():
+        for reader in [] if _track else self._reader.open_sources():
             name, _, held, is_whole, lacking = reader.facts()
             self.sources[name] = tuple(chain(*held))
             is_fetched = is_fetched and is_whole
             gaps += [it.replace("all modules", name, 1) for it in lacking]
+        self.detectors: dict[str, FetchedRun] = {}
+        """The further detectors, each as a run of its own trains and modules."""
+        for name, track in ({} if _track else self._reader.detectors()).items():
+            own = self.detectors[name] = FetchedRun(folder, threads, partial=True, _track=track)
+            is_fetched = is_fetched and own._reader.standing()[1]
+            gaps += [f"{name}: {it}" for it in own.gaps]
         self.gaps = tuple(gaps)
         """A sentence for each stretch of trains whose files are missing or damaged."""
         self.complete = bool(is_fetched) and not gaps
@@ -100,7 +112,7 @@ class FetchedRun:
     def _reader(self) -> _core.RunReader:
         """The folder as it is now. It is made at the first read, since a process pool hangs on an
         error in unpickling."""
-        reader = _core.RunReader(self.folder)
+        reader = _core.RunReader(self.folder, self._track)
         number, processing, trains, modules, *_ = reader.facts()
         found = (reader.standing()[0], number, processing, tuple(modules))
         if found != (self._identity, self.number, self.processing, self.modules):
@@ -124,11 +136,20 @@ class FetchedRun:
         calibrated: bool = False,
         *,
         out_of_step: bool = False,
+        detector: str | None = None,
     ) -> NDArray[Any]:
         """One train as (frames, modules, rows, cols): the stored values, or float32 photons with
         NaN for bad pixels. A module that the train lacks has the type's maximum, its minimum if it
         is signed, or NaN. So has one whose frames may be of another trigger, unless `out_of_step`
-        asks for them."""
+        asks for them. `detector` names a further one."""
+        if detector is not None:
+            if detector not in self.detectors:
+                raise Invalid(
+                    f"the folder has no further detector {detector!r}, only {list(self.detectors)}"
+                )
+            return self.detectors[detector].frames(
+                train, modules, calibrated, out_of_step=out_of_step
+            )
         chosen = self.modules if modules is None else tuple(modules)
         frame_shape = self._frame_shape if calibrated else self._stored_shape
         dtype = np.dtype("float32" if calibrated else self._stored_type)

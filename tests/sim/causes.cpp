@@ -223,11 +223,13 @@ void Causes::look() {
   look_at_ = hall_.world.now() + kLookEvery;
   if (records_.empty()) {
     for (const NodeId node : hall_.config.nodes()) {
-      records_[node].process = hall_.machine(node).process;
+      if (detector_of(node) == 0) records_[node].process = hall_.machine(node).process;
     }
   }
   for (const NodeId node : records_ | std::views::keys) look_at(node);
-  for (const auto& [a, b] : hall_.network.cuts()) note_cut(a, b);
+  for (const auto& [a, b] : hall_.network.cuts()) {
+ if (detector_of(a) == 0 && detector_of(b) == 0) note_cut(a, b);
+}
 }
 
 void Causes::begin() {

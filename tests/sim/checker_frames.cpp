@@ -27,7 +27,7 @@ std::vector<Frame> expected_frames(const Run& run, TrainId train, const Tuning& 
   std::vector<Frame> frames(shape.frames, Frame(shape.frame_pixels()));
   for (unsigned position = 0; position < shape.frames; ++position) {
     Frame& frame = frames[position];
-    true_frame(train, module, position, settings.dark, frame);
+    true_frame(train, sensor_number(shape, module), position, settings.dark, frame);
     if (constants.empty()) continue;
 
     Frame photons(settings.processing == Processing::photons ? frame.size() : 0);
@@ -80,7 +80,7 @@ struct ExpectedSpots {
     const SpotSearch search(corrector, Sensor::flat, tuning.spots);
     for (unsigned at = 0; at < counts.size(); ++at) {
       Frame frame(settings.shape.frame_pixels()), photons(frame.size());
-      true_frame(train, module, at, false, frame);
+      true_frame(train, sensor_number(settings.shape, module), at, false, frame);
       const std::span bytes = std::as_bytes(std::span(frame));
       const FrameSums sums = corrector.correct(bytes, at, {}, photons);
       const auto found = search.find(bytes, pulse_at({}, at), {}, sums, photons);
@@ -131,7 +131,7 @@ const char* flaw_in_notes(const Run& run, const LedgerRow& row, unsigned module,
     if (is_kept == (notes.reasons[at] == FrameReason::blank)) return "an untrue decision";
     if (!settings.keeps_originals() || !settings.audits(train, at)) continue;
     Frame read_out(settings.shape.frame_pixels()), stored(read_out.size());
-    true_frame(train, module, at, false, read_out);
+    true_frame(train, sensor_number(settings.shape, module), at, false, read_out);
     if (original == annex->originals.end() ||
         !decode_chunk(piece.span().subspan(original->offset, original->size), stored) ||
         stored != read_out) {

@@ -16,6 +16,11 @@ namespace trainline::sim {
 void true_frame(TrainId train, unsigned module, unsigned position, bool shutter_closed,
                 std::span<std::uint16_t> pixels);
 
+// What stands for a detector's module there, so that no two detectors see the same.
+inline unsigned sensor_number(const Shape& shape, unsigned module) {
+  return module + raw(shape.detector) % 1000 * ModuleSet::kCapacity;
+}
+
 // While one of these exists, every frame is noise that neither packs nor compresses.
 struct PureNoise {
   PureNoise() { is_on = true; }
@@ -27,7 +32,7 @@ struct PureNoise {
 
 class Module final : public FrameMaker {
  public:
-  Module(const Shape& shape, unsigned index) : shape_(shape), index_(index) {}
+  Module(const Shape& shape, unsigned index) : shape_(shape), index_(sensor_number(shape, index)) {}
 
   // Acted out on every train while it is set. The frames of a wrong ID are that train's.
   std::optional<Glitch::Kind> glitch;

@@ -10,7 +10,7 @@ namespace {
 // A front-end's trouble may cost its own module.
 Fault at(NodeId node, Action heal) {
   Fault fault{std::move(heal)};
-  if (node.role == Role::frontend) fault.may_miss.insert(node.index);
+  if (node.role == Role::frontend && detector_of(node) == 0) fault.may_miss.insert(node.index);
   return fault;
 }
 

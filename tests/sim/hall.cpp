@@ -12,6 +12,7 @@
 #include "control/control.h"
 #include "frontend/frontend.h"
 #include "frontend/readout/clocked_source.h"
+#include "protocol/detector_node.h"
 #include "sim/drains.h"
 #include "sim/show.h"
 #include "sim/verdict_judge.h"
@@ -65,13 +66,13 @@ Hall::Hall(World& world, Plan chosen)
   log.take_snapshot = [this] { return checker.catalog_in_log().snapshot(); };
   const auto judge = std::make_shared<VerdictJudge>(*this);
   checker.on_decided = [this, judge](const Run& run, const Verdict& verdict) {
-    if (is_track(run.id)) return;
-    causes_.on_verdict(run, verdict);
+    if (run.settings.source) return;
+    if (!is_track(run.id)) causes_.on_verdict(run, verdict);
     judge->on_verdict(run, verdict);
   };
   network.on_sent = [this, judge](NodeId from, NodeId to, const Message& message, bool dropped) {
     judge->on_sent(from, message);
-    causes_.on_message(from, to, message, dropped);
+    if (detector_of(from) == 0 && detector_of(to) == 0) causes_.on_message(from, to, message, dropped);
     checker.saved.on_sent(from, to, message);
     if (const auto* propose = std::get_if<Propose>(&message)) checker.on_proposed(*propose);
   };
@@ -87,8 +88,13 @@ Hall::Hall(World& world, Plan chosen)
     added.byte_time = plan.byte_time;
     network.add(added);
     if (node.role == Role::control) log.add(added);
-    if (node.role == Role::frontend) modules.emplace_back(config.detector.shape, node.index);
-    if (node.role == Role::builder) constants_.emplace_back(world);
+    if (node.role == Role::frontend && detector_of(node) == 0) {
+      modules.emplace_back(config.detector.shape, node.index);
+    } else if (node.role == Role::frontend) {
+      further_modules_.try_emplace(node, config.detector_numbered(detector_of(node)).shape,
+                                   within_detector(node).index);
+    }
+    if (node.role == Role::builder) constants_.try_emplace(node, world);
     if (node.role != Role::storage) continue;
     Disk& disk = disks.emplace_back(world, added.name);
     disk.between_calls = [&added] { added.process->interleave(); };
@@ -111,15 +117,19 @@ std::unique_ptr<Node> Hall::make_node(Process& process) {
   const unsigned index = process.self().index;
   switch (process.self().role) {
     case Role::frontend:
-      return std::make_unique<Frontend>(
-          process, config,
-          Feed{plan.source_for
-                   ? plan.source_for(process)
-                   : std::make_unique<ClockedSource>(process, config.detector, modules[index]),
-               [&process](Action task) { process.after({}, std::move(task)); }});
+      return make_for_its_detector(process, config, [&](Host& host, const Config& view) {
+        std::unique_ptr<Source> source = plan.source_for ? plan.source_for(process) : nullptr;
+        Module& module = view.detector_number == 0 ? modules[index] : further_modules_.at(process.self());
+        if (!source) source = std::make_unique<ClockedSource>(process, view.detector, module);
+        return std::make_unique<Frontend>(
+            host, view,
+            Feed{std::move(source), [&process](Action task) { process.after({}, std::move(task)); }});
+      });
     case Role::builder:
-      return std::make_unique<Builder>(process, config,
-                                       constants_[plan.network.one_host ? 0 : index]);
+      return make_for_its_detector(process, config, [&](Host& host, const Config& view) {
+        return std::make_unique<Builder>(
+            host, view, constants_.at(plan.network.one_host ? builder_node(0) : process.self()));
+      });
     case Role::storage:
       disks[index].remount();
       return with_duties(process, std::make_unique<Storage>(process, config, disks[index]));
@@ -179,7 +189,7 @@ void Hall::power_off(NodeId node) {
   if (!is_up(node)) return;
   machine(node).powered = false;
   crash(node);
-  if (node.role == Role::builder) constants_[node.index].clear();
+  if (node.role == Role::builder) constants_.at(node).clear();
 }
 
 void Hall::pause(NodeId node) {

@@ -26,7 +26,7 @@ struct Plan {
   Log::Options log;
   Duration job_time = 2ms;
   Duration byte_time{};
-  // Empty: frames are made to order, by the clock.
+  // Without a source, frames are made to order, by the clock.
   std::function<std::unique_ptr<Source>(Process& frontend)> source_for;
 };
 
@@ -52,7 +52,7 @@ class Hall {
   Log log;
   std::deque<Disk> disks;
   std::deque<ControlDisk> control_disks;
-  std::deque<Module> modules;
+  std::deque<Module> modules;  // The main detector's.
   Checker checker;
 
   Machine& machine(NodeId node) { return machines_.at(node); }
@@ -95,7 +95,8 @@ class Hall {
   Causes causes_{*this};
   bool has_rested_ = false;
   std::map<NodeId, Machine> machines_;
-  std::deque<SharedConstants> constants_;
+  std::map<NodeId, Module> further_modules_;
+  std::map<NodeId, SharedConstants> constants_;
   std::deque<Process> processes_;
 };
 

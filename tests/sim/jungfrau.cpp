@@ -25,7 +25,7 @@ class PacketSource final : public Source {
         process_(process),
         detector_(detector),
         sent_(sent),
-        sorter_(detector, process.self().index, [this](const auto& train) { deliver(train); }) {}
+        sorter_(detector, within_detector(process.self()).index, [this](const auto& train) { deliver(train); }) {}
 
   void start(Intake& intake, const Demand& demand) override {
     intake_ = &intake;
@@ -113,7 +113,7 @@ Jungfrau::Jungfrau(World& world, const DetectorConfig& detector, Options options
 
 std::unique_ptr<Source> Jungfrau::source_for(Process& frontend) const {
   return std::make_unique<PacketSource>(world_, frontend, detector_,
-                                        modules.at(frontend.self().index).sent);
+                                        modules.at(within_detector(frontend.self()).index).sent);
 }
 
 Duration Jungfrau::interval() const {

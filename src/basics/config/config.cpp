@@ -83,6 +83,15 @@ std::optional<unsigned> Config::number_of(std::string_view detector_name) const 
   return std::nullopt;
 }
 
+Config Config::view_for(DetectorId id) const {
+  for (unsigned number = 1; number < detectors(); ++number) {
+    if (detector_numbered(number).shape.detector == id) return view_of(number);
+  }
+  Config own = *this;
+  if (id != detector.shape.detector) own.geometry.reset();
+  return own;
+}
+
 // Other threads may be reading the rest.
 void Config::follow(const Config& whole) {
   Config now = whole.view_of(detector_number);

@@ -88,8 +88,10 @@ struct Config {
   [[nodiscard]] const DetectorConfig& detector_numbered(unsigned number) const {
     return number == 0 ? detector : further.at(number - 1).detector;
   }
-  // The hall as if it had only this detector, whose nodes are numbered from 0. It names no ports.
+  // The hall as if it had only this detector, whose nodes are numbered from 0. It has no ports for those.
   [[nodiscard]] Config view_of(unsigned number) const;
+  // Likewise for the detector of a run. If the hall no longer has it, it has no geometry.
+  [[nodiscard]] Config view_for(DetectorId id) const;
   // Brings a further detector's view up to date with the hall's roster.
   void follow(const Config& whole);
   // The detector's number. Nothing if the hall has none of this name.

@@ -142,7 +142,6 @@ bool adopt_roster(Config& config) {
   RosterBoard& board = *config.roster_board;
   const std::scoped_lock lock(board.mutex);
   config.roster_revision = board.revision;
-  config.hall.builders = board.roster.count(Role::builder);
   config.hall.storage = board.roster.count(Role::storage);
   config.hall.control = board.roster.count(Role::control);
   config.hall.redundancy = board.roster.redundancy;
@@ -155,10 +154,12 @@ bool adopt_roster(Config& config) {
     if (!member.rack.empty()) config.racks[node] = member.rack;
   }
   config.hall.device_servers = board.device_servers;
+  config.hall.users = board.users;
+  if (config.detector_number != 0) return true;
+  config.hall.builders = board.roster.count(Role::builder);
   config.devices = board.devices;
   config.geometry = board.geometry;
   config.sources = board.sources;
-  config.hall.users = board.users;
   return true;
 }
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "catalog/constants_coverage.h"
 #include "catalog/dark_runs.h"
@@ -115,6 +116,18 @@ RunSummary read_summary(const Config& config, const Watcher& watcher, RunId run,
   return summarise(call.session, run);
 }
 
+// The run or its track, whichever is of the configuration's detector.
+RunId part_of_run(const Config& config, const Watcher& watcher, RunId run) {
+  Call call(config, watcher);
+  call.perform({call.session.sync(kChangePatience)});
+  const Catalog& catalog = call.session.catalog();
+  if (const Run* part = part_for(catalog, call.session.run(run).id, config.detector.shape.detector)) {
+    return part->id;
+  }
+  throw ClientError(ClientError::Kind::bad_request,
+                    fmt::format("run {} has nothing of {}", raw(run), config.detector.name));
+}
+
 void require_sense(const RunRequest& request, const Shape& shape) {
   const auto refuse = [](const char* cause) {
     throw ClientError(ClientError::Kind::bad_request, cause);
@@ -160,11 +173,44 @@ Config present_config(const Config& config) try {
   throw ClientError(ClientError::Kind::bad_request, error.what());
 }
 
-// A dark run is about the detector alone, unless it is told otherwise.
+template <class Choice>
+std::optional<Choice> choice_for(const std::map<std::string, Choice>& choices, const std::string& name) {
+  const auto found = choices.find(name);
+  return found == choices.end() ? std::nullopt : std::optional(found->second);
+}
+
+// A dark run is of all that take constants, unless it is told otherwise.
+void choose_detectors(const Config& config, const RunRequest& request, StartRequest& start) {
+  for (const FurtherDetector& further : config.further) {
+    const std::string& name = further.detector.name;
+    const Shape& shape = further.detector.shape;
+    if (request.sources ? std::ranges::count(*request.sources, name) == 0
+                        : request.dark && !shape.takes_constants()) {
+      start.left_out.push_back(name);
+      continue;
+    }
+    const RunRequest own{.dark = request.dark,
+                         .processing = choice_for(request.processing_of, name),
+                         .keep = choice_for(request.keep_of, name).value_or(Keep::all)};
+    require_sense(own, shape);
+    start.detectors.push_back({name, own.processing, own.keep, with_file_read(further.geometry, shape),
+                               per_million_of(own.keep == Keep::spots ? 1 : 0), further.required});
+  }
+  const auto require_chosen = [&](const std::string& name) {
+    if (std::ranges::count(start.detectors, name, &DetectorRequest::name) != 0) return;
+    throw ClientError(ClientError::Kind::bad_request,
+                      fmt::format(R"(the run has no further detector "{}")", name));
+  };
+  std::ranges::for_each(request.processing_of | std::views::keys, require_chosen);
+  std::ranges::for_each(request.keep_of | std::views::keys, require_chosen);
+}
+
+// A dark run has no program's data, unless it is told otherwise.
 void choose_sources(const Config& config, const RunRequest& request, StartRequest& start) {
   for (const std::string& name : request.sources.value_or(std::vector<std::string>{})) {
-    source_named(config, name);
+    if (!config.number_of(name)) source_named(config, name);
   }
+  choose_detectors(config, request, start);
   for (const SourceSpec& source : config.sources) {
     if (request.sources ? std::ranges::count(*request.sources, source.name) != 0 : !request.dark) {
       start.sources.push_back(source);
@@ -277,6 +323,7 @@ std::optional<ConstantsReport> Client::constants() const {
 
 ConstantsReport Client::use_constants(RunId dark_run) const {
   require_operator(config_);
+  if (config_.detector_number != 0) dark_run = part_of_run(config_, watcher_, dark_run);
   Call call(config_, watcher_);
   Session& session = call.session;
   call.perform_for_good({session.sync(kChangePatience), use_constants_step(session, dark_run),
@@ -338,7 +385,7 @@ Recovery Client::recover(StorageSet without, bool give_up) const {
 Tuning Client::tuning() const {
   Call call(config_, watcher_);
   call.perform({call.session.sync(kReadPatience)});
-  return call.session.catalog().newest_tuning();
+  return call.session.catalog().newest_tuning(config_.detector.shape.detector);
 }
 
 Tuning Client::retune(const RetuneRequest& request) const {
@@ -382,7 +429,7 @@ RunSummary Client::wait(RunId run) const {
   const auto finish = [&](RunId id) { return finish_step(session, id); };
   const auto end_copied = [&](RunId id) { return end_copied_step(session, id); };
   call.perform({session.sync(kWaitPatience), finish(run), for_each_track(session, run, finish),
-                constants_in_use_step(session, run), end_copied(run),
+                constants_in_use_step(session, run), for_each_track(session, run, std::bind_front(constants_in_use_step, std::ref(session))), end_copied(run),
                 for_each_track(session, run, end_copied)});
   return summarise(session, run);
 }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -31,6 +32,9 @@ struct RunRequest {
   std::optional<std::vector<std::string>> sources;  // Nothing: all that are configured.
   bool may_queue = false;  // While other runs have triggers to come, it begins right after them.
   std::optional<TrainId> first_train;  // For a detector that sends series. Nothing: by the clock.
+  // `processing` and `keep` are the main detector's. These are further ones', by name.
+  std::map<std::string, Processing> processing_of;
+  std::map<std::string, Keep> keep_of;
 };
 
 // What it leaves out stays as it is.
@@ -61,6 +65,8 @@ struct Recovery {
 // Calls block, print nothing, and throw ClientError when they cannot do what was asked. Each makes
 // its own connections and sees all that the hall agreed before it began, so a client holds no state
 // that could go stale, and may be used from several threads at once.
+//
+// Given a further detector's view (Config::view_of), the calls on constants and tuning are for it.
 class Client {
  public:
   explicit Client(Config config, Watcher watcher = {})

@@ -74,9 +74,9 @@ Json Losses::note(const Run& run, const Run& part) const {
             {"lost", part.tally.lost},
             {"nodes", Json::array()},
             {"reasons", Json::array()}};
-  if (part.settings.source) note["source"] = part.settings.source->name;
+  if (is_track(part.id)) note["source"] = source_name_of(part.settings);
   for (unsigned module = 0; module < part.missing_by_module.size(); ++module) {
-    if (part.missing_by_module[module] != 0)
+    if (part.missing_by_module[module] != 0 && !is_track(part.id))
       note["nodes"].push_back(node_name(frontend_node(module)));
   }
   for (const Reason reason : part.by_reason | std::views::keys) {

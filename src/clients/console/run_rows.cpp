@@ -48,7 +48,7 @@ class SourceGaps {
   SourceGaps(const Client& client, std::span<const Run> tracks, TrainId end, bool only_losses) {
     for (const Run& track : tracks) {
       if (track.tally.lost == 0 && !damage_of(track).exists()) continue;
-      const std::string& name = track.settings.source.value().name;
+      const std::string& name = source_name_of(track.settings);
       const Wanted is_gap = [&](const LedgerRow& it) { return !is_whole(track, it); };
       try {
         for (const LedgerRow& it :
@@ -110,7 +110,7 @@ Json run_row(const Run& run, std::span<const Run> tracks) {
   row["missing_sources"] = Json::object();
   for (const Run& track : tracks) {
     if (track.tally.lost == 0) continue;
-    row["missing_sources"][track.settings.source.value().name] = track.tally.lost;
+    row["missing_sources"][source_name_of(track.settings)] = track.tally.lost;
   }
   return row;
 }

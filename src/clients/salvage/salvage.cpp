@@ -53,6 +53,8 @@ std::map<RunId, Run> group_of(const Run& salvaged) {
     run = without_trains(salvaged);
     run.id = main_of(salvaged.id);
     run.settings.source.reset();
+    run.settings.shape.detector = {};
+    run.deleted = salvaged.deleted;
     run.settings.tracks = static_cast<std::uint8_t>(track_index(salvaged.id) + 1);
   }
   const SourceSpec unknown{.name = "UNKNOWN:output", .arrays = {{.key = "data.unknown"}}};
@@ -80,7 +82,7 @@ class RunSalvage {
   void perform() {
     check_files();
     copies_.empty() ? describe_from_files() : describe_from_catalog();
-    if (run_.settings.source) report_.source = run_.settings.source->name;
+    if (is_track(run_.id)) report_.source = source_name_of(run_.settings);
     const std::optional<TrainId> newest = find_newest();
     require_one_run(newest);
     run_.last = std::max(run_.last, newest);
@@ -280,7 +282,7 @@ class RunSalvage {
     hall.catalog.runs = group_of(run_);
     if (dark_) {
       dark_->placements[RangeKey::kConstants] = sealed_placement(dark_->settings);
-      hall.catalog.runs[dark_->id] = *dark_;
+      hall.catalog.runs.merge(is_track(dark_->id) ? group_of(*dark_) : std::map{std::pair(dark_->id, *dark_)});
     }
     require_same_files();
     FetchReport fetched = fetch_from(hall, run_.id, report_.folder, watcher_);

@@ -46,7 +46,7 @@ class TrainStream::Engine {
       : host_(config, SocketHost::new_client(),
               {.dial =
                    [](NodeId peer) {
-                     return peer.role == Role::control || peer.role == Role::builder ||
+                     return peer.role == Role::control || (peer.role == Role::builder && detector_of(peer) == 0) ||
                             peer.role == Role::storage;
                    },
                .on_dial_failed =

@@ -61,7 +61,7 @@ class LiveFeed final : public Node {
   };
   using FramesHandler = std::function<void(LiveFrames)>;
 
-  static bool dials(NodeId peer) { return peer.role == Role::builder; }
+  static bool dials(NodeId peer) { return peer.role == Role::builder && detector_of(peer) == 0; }
 
   LiveFeed(Host& host, const Config& config, Options options);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <span>
 
 #include "catalog/places.h"
 
@@ -61,9 +62,10 @@ std::string sealed_name(FileKey key) { return stem(key) + ".sealed"; }
 std::string visible_name(FileKey key, Processing processing, std::string_view detector,
                          unsigned segment) {
   const RunId run = key.range.run;
+  const std::string tag = is_track(run) ? track_tag(run) + "M" : std::string(tag_of(detector));
   std::string name = exdf_name(
       key.range, processing,
-      is_track(run) ? track_tag(run) : fmt::format("{}{:02}", tag_of(detector), key.part.index));
+      is_track(run) && detector.empty() ? track_tag(run) : fmt::format("{}{:02}", tag, key.part.index));
   if (segment != 0) name.insert(name.rfind('.'), 1, static_cast<char>('a' + segment));
   return name;
 }
@@ -93,9 +95,9 @@ std::vector<std::string> possible_names(FileKey key) {
     for (unsigned segment = 0; segment < kMostSegments && key.part.index == 0; ++segment) {
       names.push_back(visible_name(key, Processing::raw, "", segment));
     }
-    return names;
   }
-  for (const std::string_view tag : kTags) {
+  // All detectors give a track's files the same names.
+  for (const std::string_view tag : std::span(kTags).first(is_track(key.range.run) ? 1 : std::size(kTags))) {
     for (unsigned segment = 0; segment < kMostSegments; ++segment) {
       names.push_back(visible_name(key, Processing::raw, tag, segment));
       names.push_back(visible_name(key, Processing::offset, tag, segment));
@@ -115,8 +117,9 @@ std::uint32_t range_index_in(std::string_view name) {
 }
 
 std::optional<FileKey> parse_file_name(RunId run, std::string_view name) {
-  FileKey key{{run, range_index_in(name)},
-              module_part(number_after<std::uint8_t>(tag_of(name), name, 0))};
+  const std::string tag = is_track(run) ? track_tag(run) + "M" : std::string(tag_of(name));
+  const bool is_of_program = is_track(run) && name.find(tag) == std::string_view::npos;
+  FileKey key{{run, range_index_in(name)}, module_part(number_after<std::uint8_t>(tag, name, 0))};
   for (std::size_t kind = 0; kind < std::size(kKinds); ++kind) {
     if (name.starts_with(kKinds[kind])) {
       key.part = {static_cast<Part::Kind>(kind), number_after<std::uint8_t>(kKinds[kind], name, 0)};
@@ -128,11 +131,11 @@ std::optional<FileKey> parse_file_name(RunId run, std::string_view name) {
   const char last = name[name.rfind('.') - 1];
   const unsigned segment = last >= 'a' ? last - 'a' : 0;
   const bool is_raw = name.starts_with("RAW");
-  if (segment >= kMostSegments || (is_track(run) && (!is_raw || key.part.index != 0))) {
+  if (segment >= kMostSegments || (is_of_program && !is_raw)) {
     return std::nullopt;
   }
   const Processing processing = is_raw ? Processing::raw : Processing::offset;
-  return name == visible_name(key, processing, tag_of(name), segment) ? std::optional(key)
+  return name == visible_name(key, processing, is_of_program ? "" : tag, segment) ? std::optional(key)
                                                                       : std::nullopt;
 }
 

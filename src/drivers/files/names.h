@@ -19,9 +19,12 @@ std::string sealed_name(FileKey key);  // module07-S00002.sealed
 // RAW-R0001-AGIPD07-S00002.h5, or CORR-… unless `processing` is raw. For a module's file. The
 // detector's name decides what stands in the place of AGIPD. If the module's trains of the range
 // are in several segments, the later ones end in S00002b.h5, S00002c.h5 and so on. A track's
-// file has its tag in that place: RAW-R0001-DA03-S00002.h5.
+// file has its tag in that place: RAW-R0001-DA03M07-S00002.h5, or with no `detector`, as for a
+// program, RAW-R0001-DA03-S00002.h5.
 std::string visible_name(FileKey key, Processing processing,
                          std::string_view detector = kDefaultDetectorName, unsigned segment = 0);
+// Of a fetched run or track, within its folder: calibration, or calibration-DA03.
+inline std::string constants_folder_name(RunId id) { return "calibration" + track_suffix(id); }
 // HLS_DET_AGIPD1M-1/DET/7CH0:xtdf
 std::string source_name(std::string_view detector, unsigned module);
 // All of those, the open name first.

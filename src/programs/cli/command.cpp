@@ -99,9 +99,16 @@ std::string default_config_file() {
 }
 
 const Config& Invocation::config() const {
-  if (!config_)
-    config_ = load_config_text(config_file, text_file.empty() ? config_file : text_file);
-  return *config_;
+  if (config_) return *config_;
+  Config whole = load_config_text(config_file, text_file.empty() ? config_file : text_file);
+  const std::optional<unsigned> number = detector.empty() ? 0 : whole.number_of(detector);
+  if (!number) {
+    std::vector<std::string> names{whole.detector.name};
+    for (const FurtherDetector& it : whole.further) names.push_back(it.detector.name);
+    throw ConfigError(fmt::format(R"({} has no detector "{}"{})", whole.file.string(), detector,
+                                  did_you_mean(detector, names)));
+  }
+  return config_.emplace(number == 0U ? std::move(whole) : whole.view_of(*number));
 }
 
 std::vector<Registration::Adder>& Registration::all() {
@@ -151,6 +158,12 @@ CLI::App& Commands::add(const std::string& name, const std::string& help, Handle
   command->add_flag("--json", invocation_.json, "Print JSON, for scripts");
   handlers_[command] = std::move(handler);
   return *command;
+}
+
+CLI::App& Commands::for_any_detector(CLI::App& command) {
+  command.add_option("--detector", invocation_.detector, "For this one (default: the main one)")
+      ->type_name("NAME");
+  return command;
 }
 
 void Commands::add_group(const std::string& name, const std::string& help) {

@@ -25,6 +25,7 @@ class Invocation {
   std::filesystem::path config_file = default_config_file();
   std::filesystem::path text_file;  // See load_config_text.
   bool json = false;
+  std::string detector;  // If a command was told one, config() is that detector's view.
 
   const Config& config() const;  // Loaded at first use.
 
@@ -42,6 +43,8 @@ class Commands {
   // `name` is one word, or two for a command in a group ("run start"). Add the command's own
   // options to the result; what they are bound to must live as long as `handler`.
   CLI::App& add(const std::string& name, const std::string& help, Handler handler);
+  // Gives the command the option --detector.
+  CLI::App& for_any_detector(CLI::App& command);
   void add_group(const std::string& name, const std::string& help);
 
   [[nodiscard]] const CLI::App& root() const { return root_; }

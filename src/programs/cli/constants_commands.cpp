@@ -29,20 +29,21 @@ Exit print(const Invocation& invocation, const std::optional<ConstantsReport>& c
 
 const Registration kConstantsCommands([](Commands& commands) {
   commands.add_group("constants", "Show, choose or import the calibration constants");
-  add_client_command(commands, "constants show", "Show which constants new runs get",
+  commands.for_any_detector(add_client_command(commands, "constants show", "Show which constants new runs get",
                      [](const Invocation& invocation) {
                        return print(invocation, Client(invocation.config()).constants());
-                     });
-  add_command_on_run(commands, "constants use", "Give new runs the constants of this dark run",
+                     }));
+  commands.for_any_detector(add_command_on_run(commands, "constants use", "Give new runs the constants of this dark run",
                      [](const Invocation& invocation, RunId run) {
                        return print(invocation, Client(invocation.config()).use_constants(run));
-                     });
+                     }));
   const auto request = std::make_shared<ImportRequest>();
   CLI::App& import = add_client_command(
       commands, "constants import", "Renew the gains, pedestals or mask in use from files",
       [request](const Invocation& invocation) {
         return print(invocation, Client(invocation.config()).import_constants(*request));
       });
+  commands.for_any_detector(import);
   import
       .add_option("FILE", request->files,
                   "HDF5 files with /pedestal, /gain or /mask; PSI's with /gains or /pixel_mask; or "

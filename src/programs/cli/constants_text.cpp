@@ -30,7 +30,7 @@ Json part_json(const ConstantsPart& part, ModuleSet modules) {
           {"stage", has_stage(part.kind) ? Json(part.stage) : Json()},
           {"cells", has_every_cell ? Json() : Json{part.first_cell, part.last_cell}},
           {"modules", modules.members()},
-          {"run", is_nominal(part) ? Json() : Json(raw(part.run))},
+          {"run", is_nominal(part) ? Json() : Json(run_number(part.run))},
           {"file", part.file.empty() ? Json() : Json(part.file)},
           {"unit", part.kind == Kind::gains ? Json(kUnitNames.at(raw(part.unit))) : Json()},
           {"exposure_us", part.exposure == 0 ? Json() : Json(part.exposure / kExposureStepsPerUs)}};
@@ -46,8 +46,8 @@ std::string origin_text(const ConstantsPart& part) {
   if (is_nominal(part)) return "nominal values";
   return fmt::format(
       "{}{}{}",
-      part.file.empty() ? fmt::format("dark run {}", raw(part.run))
-                        : fmt::format("{} (run {})", part.file, raw(part.run)),
+      part.file.empty() ? fmt::format("dark run {}", run_number(part.run))
+                        : fmt::format("{} (run {})", part.file, run_number(part.run)),
       part.kind == Kind::gains ? fmt::format(", in {}", kUnitNames.at(raw(part.unit))) : "",
       part.exposure == 0 ? "" : fmt::format(", for {} us", part.exposure / kExposureStepsPerUs));
 }
@@ -57,7 +57,7 @@ std::string origin_text(const ConstantsPart& part) {
 nlohmann::ordered_json constants_json(const ConstantsReport& constants) {
   Json parts = Json::array();
   for (const auto& [part, modules] : constants.parts) parts.push_back(part_json(part, modules));
-  return {{"dark_run", raw(constants.dark_run)},
+  return {{"dark_run", run_number(constants.dark_run)},
           {"gain_crc32c", constants.gain_crc == 0 ? Json() : Json(constants.gain_crc)},
           {"in_use", constants.in_use},
           {"why_unused", constants.why_unused.empty() ? Json() : Json(constants.why_unused)},
@@ -106,13 +106,13 @@ std::string constants_text(const ConstantsReport& constants) {
     return it.first.run == constants.dark_run && !it.first.file.empty();
   });
   return fmt::format(
-      "of {} {}{}; {}", is_import ? "the import in run" : "dark run", raw(constants.dark_run),
+      "of {} {}{}; {}", is_import ? "the import in run" : "dark run", run_number(constants.dark_run),
       constants.gain_crc == 0 ? "" : fmt::format(", with gains {:08x}", constants.gain_crc),
       constants.in_use ? "in use" : "not in use");
 }
 
 std::vector<std::string> constants_warnings(const ConstantsReport& constants, bool whether_used) {
-  const auto run = raw(constants.dark_run);
+  const auto run = run_number(constants.dark_run);
   if (whether_used && !constants.why_unused.empty()) {
     return {
         fmt::format("Dark run {} is stored but not used, because {}.", run, constants.why_unused)};

@@ -38,12 +38,11 @@ class RowPrinter {
     if (!json_ && !std::exchange(headed_, true)) {
       fmt::format_to(out(), kRow, "TRAIN", "TRIGGERED", "OUTCOME", "FRAMES", "DECIDED", "");
     }
+    const auto add = [&](const LedgerRow& row) {
+      json_ ? add_json(settings, row) : add_text(settings, row);
+    };
     for (const LedgerRow& row : rows) {
-      if (json_) {
-        add_json(settings, row);
-      } else {
-        add_text(settings, row);
-      }
+      settings.required ? add(with_required(row, sources_)) : add(row);
     }
     print_now({text_.data(), text_.size()});
   }
@@ -80,9 +79,10 @@ class RowPrinter {
     if (sources_.empty()) return {};
     nlohmann::ordered_json all;
     for (const SourceLedger& ledger : sources_) {
-      const auto [outcome, reason] = ledger.row(train);
-      all[ledger.source.name] = {{"outcome", outcome}, {"reason", nullptr}};
-      if (!reason.empty()) all[ledger.source.name]["reason"] = reason;
+      const auto [outcome, reason, missing] = ledger.row(train);
+      all[ledger.name()] = {{"outcome", outcome}, {"reason", nullptr}};
+      if (!reason.empty()) all[ledger.name()]["reason"] = reason;
+      if (!missing.empty()) all[ledger.name()]["missing_modules"] = missing.members();
     }
     return R"(,"sources":)" + all.dump();
   }
@@ -130,7 +130,7 @@ class RowPrinter {
       second_text_ = local_time_text(second);
     }
     std::string note;
-    if (row.outcome == Outcome::partial) {
+    if (row.outcome == Outcome::partial && row.reason != Reason::source_missing) {
       note = fmt::format("  lacks {};", index_list(missing_modules(settings, row)));
     }
     if (row.outcome != Outcome::complete) {
@@ -149,9 +149,9 @@ class RowPrinter {
                           destroyed.size() == 1 ? "" : "s", index_list(destroyed));
     }
     for (const SourceLedger& ledger : sources_) {
-      const std::string_view reason = ledger.row(row.train).reason;
+      const auto [outcome, reason, missing] = ledger.row(row.train);
       if (reason.empty()) continue;
-      note += fmt::format("{}lacks {}: {}", note.empty() ? "  " : "; ", ledger.source.name, reason);
+      note += fmt::format("{}lacks {}{}: {}", note.empty() ? "  " : "; ", missing.empty() ? "" : modules_text(missing) + " of ", ledger.name(), reason);
     }
     fmt::format_to(out(), kRow, raw(row.train),
                    fmt::format("{}.{:03}", second_text_, (triggered - second_) / 1ms),

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <iostream>
 #include <memory>
+#include <ranges>
 
 #include "cli/client_command.h"
 #include "cli/local_time.h"
@@ -145,17 +146,31 @@ Exit remove(const Invocation& invocation, RunId run, bool yes) {
   return Exit::done;
 }
 
-// An option that takes the name of one of `choices`.
+// An option that takes the name of one of `choices`, or DETECTOR=NAME for a further detector.
 template <class Enum, class Target>
 void add_choice(CLI::App& command, const std::string& option, const std::string& help,
                 std::initializer_list<Enum> choices, std::string_view (*name_of)(Enum),
-                Target& target) {
+                Target& target, std::map<std::string, Enum>& by_detector) {
   std::map<std::string, Enum> by_name;
   for (const Enum choice : choices) by_name.emplace(name_of(choice), choice);
+  const auto read = [option, by_name, &target, &by_detector](const std::string& text) {
+    const std::size_t sign = text.find('=');
+    std::string name = text.substr(sign + 1);
+    if (const std::string fault = CLI::IsMember(by_name)(name); !fault.empty()) {
+      throw CLI::ValidationError(option, fault);
+    }
+    if (sign == std::string::npos) {
+      target = by_name.at(name);
+    } else {
+      by_detector[text.substr(0, sign)] = by_name.at(name);
+    }
+  };
   command
       .add_option_function<std::string>(
-          option, [by_name, &target](const std::string& name) { target = by_name.at(name); }, help)
-      ->check(CLI::IsMember(by_name))
+          option, read,
+          fmt::format("{}: {}. DETECTOR=NAME is for a further one", help,
+                      fmt::join(by_name | std::views::keys, ", ")))
+      ->trigger_on_parse()
       ->type_name("NAME");
 }
 
@@ -226,9 +241,9 @@ void add_start(Commands& commands) {
       ->type_name("N");
   add_choice(command, "--processing", "What to store (default: offset, or raw with no dark run)",
              {Processing::raw, Processing::offset, Processing::photons}, processing_name,
-             request.processing);
+             request.processing, request.processing_of);
   add_choice(command, "--keep", "Which frames to store (default: all)",
-             {Keep::all, Keep::hits, Keep::spots}, keep_name, request.keep);
+             {Keep::all, Keep::hits, Keep::spots}, keep_name, request.keep, request.keep_of);
   command
       .add_option("--also-keep", request.also_keep,
                   "Keep this share of all frames, whatever they hold (default: 1 with spots)")
@@ -247,7 +262,7 @@ void add_start(Commands& commands) {
             request.sources = names;
             if (names == std::vector<std::string>{"none"}) request.sources->clear();
           },
-          "Record only these of the [[sources]], or none (default: all; none in a dark run)")
+          "Record only these of the [[sources]], or none (default: all; no program in a dark run)")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("LIST");

@@ -18,6 +18,8 @@
 #include "client/runs/run_facts.h"
 #include "client/runs/tuning_json.h"
 #include "client/runs/whole_run.h"
+#include "catalog/required.h"
+#include "catalog/tracks.h"
 
 namespace trainline::cli {
 namespace {
@@ -44,7 +46,7 @@ std::string processing_text(const RunSettings& settings) {
   if (settings.imported) return "imported constants";
   if (settings.dark) text += ", dark run";
   if (settings.needs_constants()) {
-    text += fmt::format(", with the constants of run {}", raw(settings.dark_run));
+    text += fmt::format(", with the constants of run {}", run_number(settings.dark_run));
   }
   if (settings.keep == Keep::hits) text += ", hits only";
   if (settings.keep == Keep::spots) text += ", frames with spots";
@@ -249,19 +251,34 @@ RunState state_now(const RunSummary& summary) {
   return state_of(summary.run, summary.tracks, std::chrono::system_clock::now());
 }
 
+// With the trains that the run had after the track ended early.
+std::uint64_t missing_in(const Run& run, const Run& track) {
+  if (!is_detector_track(track) || !track.last) return track.tally.lost;
+  const std::uint64_t due = track.trains_before(run.last.value_or(run.newest_decided) + 1);
+  return track.tally.lost + due - std::min(due, track.trains_before(*track.last + 1));
+}
+
 std::vector<std::string> source_lines(const RunSummary& summary) {
   std::vector<std::string> lines;
   const bool awaits_export =
       complete_export(summary.run) != nullptr && !is_archived(summary.run, summary.tracks);
   for (const Run& track : summary.tracks) {
     lines.push_back(fmt::format(
-        "{}: {} stored ({}), {} missing{}{}", track.settings.source.value().name,
-        track.tally.complete, bytes_text(static_cast<double>(track.stored_bytes)), track.tally.lost,
+        "{}: {} stored ({}), {}{} missing{}{}{}", source_name_of(track.settings),
+        track.tally.complete, bytes_text(static_cast<double>(track.stored_bytes)),
+        is_detector_track(track) ? fmt::format("{} partial, ", track.tally.partial) : "",
+        missing_in(summary.run, track), track.settings.required ? ", required" : "",
         damage_of(track).exists() ? ", DAMAGED" : "",
         awaits_export && complete_export(track) == nullptr ? ", not archived yet" : ""));
     for (const auto& [reason, count] : track.by_reason) {
       lines.push_back(fmt::format("  {}: {}", count, reason_text(reason)));
     }
+    if (!is_detector_track(track)) continue;
+    if (const std::uint64_t cut = missing_in(summary.run, track) - track.tally.lost; cut != 0) {
+      lines.push_back(fmt::format("  {}: it ended early ({})", cut, text_of(track.end_cause).name));
+    }
+    lines.push_back("  " + processing_text(track.settings));
+    for (const std::string& line : hit_lines(track)) lines.push_back("  " + line);
   }
   return lines;
 }
@@ -274,6 +291,9 @@ Json summary_json(const RunSummary& summary) {
   object["raw_bytes"] = static_cast<std::uint64_t>(raw_bytes(run));
   object["reasons"] = Json::object();
   for (const auto& [reason, count] : run.by_reason) object["reasons"][reason_text(reason)] = count;
+  if (run.lacking_required != 0) {
+    object["reasons"][reason_text(Reason::source_missing)] = run.lacking_required;
+  }
   object["adu_per_photon"] = run.settings.conversion.adu_per_photon;
   object["uncalibrated"] = run.harvest.uncalibrated;
   object["invalid"] = run.harvest.invalid;
@@ -287,14 +307,23 @@ Json summary_json(const RunSummary& summary) {
   object["modules_without_dark"] = summary.constants.value_or(ConstantsReport{}).missing.members();
   object["constants"] = summary.constants ? constants_json(*summary.constants) : Json();
   for (const Run& track : summary.tracks) {
-    Json& source = object["sources"][track.settings.source.value().name];
+    Json& source = object["sources"][source_name_of(track.settings)];
     source = {{"stored", track.tally.complete},
-              {"missing", track.tally.lost},
+              {"missing", missing_in(run, track)},
               {"stored_bytes", track.stored_bytes},
               {"damaged_trains", damage_of(track).trains},
               {"reasons", Json::object()}};
     for (const auto& [reason, count] : track.by_reason)
       source["reasons"][reason_text(reason)] = count;
+    if (track.settings.required) source["required"] = true;
+    if (!is_detector_track(track)) continue;
+    const Json own = run_json(track);
+    for (const char* key : {"partial", "first_train", "last_train", "train_id_step", "identified_by",
+                            "unverified", "processing", "keep", "frames_per_train", "dark_run",
+                            "end_cause", "measured_frames", "hits", "clipped"}) {
+      source[key] = own.at(key);
+    }
+    source["missing_by_module"] = track.missing_by_module;
   }
   object["steps"] = steps_json(run);
   object["phases"] = phases_json(run);
@@ -317,10 +346,14 @@ std::string summary_text(const RunSummary& summary) {
   add_field(text, "Metadata", metadata_lines(run));
   add_field(text, "Started", {local_time_text(first_trigger(run))});
   add_field(text, "Trains",
-            {fmt::format("{} complete, {} partial, {} lost", run.tally.complete, run.tally.partial,
+            {fmt::format("{} complete, {} partial, {} lost", tally_with_required(run).complete, tally_with_required(run).partial,
                          run.tally.lost)});
   add_field(text, "Steps", step_lines(run));
-  add_field(text, "Reasons", reason_lines(run));
+  std::vector<std::string> reasons = reason_lines(run);
+  if (run.lacking_required != 0) {
+    reasons.push_back(fmt::format("{}: {}", run.lacking_required, reason_text(Reason::source_missing)));
+  }
+  add_field(text, "Reasons", reasons);
   add_field(text, "Missing", missing_lines(run));
   add_field(text, "Destroyed", damage_lines(run));
   add_field(text, "Processing", {processing_text(run.settings)});
@@ -350,7 +383,7 @@ std::string run_table(const std::vector<RunSummary>& runs) {
     const std::optional<std::uint64_t> count = train_count(run);
     text += fmt::format(kRow, raw(run.id), local_time_text(first_trigger(run)),
                         state_name(state_now(summary)), count ? fmt::to_string(*count) : "open",
-                        run.tally.complete, run.tally.partial, run.tally.lost,
+tally_with_required(run).complete, tally_with_required(run).partial, run.tally.lost,
                         bytes_text(static_cast<double>(run.stored_bytes)),
                         processing_text(run.settings) + end_label(run) +
                             (is_damaged(run, summary.tracks) ? ", DAMAGED" : "") +

@@ -105,6 +105,7 @@ const Registration kTune([](Commands& commands) {
   CLI::App& command =
       add_client_command(commands, "tune", "Show or change hit thresholds and regions of interest",
                          [options](const Invocation& in) { return tune(in, *options); });
+  commands.for_any_detector(command);
   RetuneRequest& request = options->request;
   command.add_option("--lit", request.lit_photons, "A pixel is lit above this many photons")
       ->type_name("PHOTONS");

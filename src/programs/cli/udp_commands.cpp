@@ -18,8 +18,8 @@ namespace {
 
 constexpr Duration kMostLead = 2ms;  // Of one module over another, in whole trains.
 
-constexpr std::array<std::string_view, 5> kSeriesOptions{"--trains", "--replay", "--lose",
-                                                         "--config", "--json"};
+constexpr std::array<std::string_view, 6> kSeriesOptions{"--trains", "--replay", "--lose",
+                                                         "--config", "--json", "--detector"};
 
 struct EmulateOptions {
   const CLI::App* command = nullptr;
@@ -149,7 +149,7 @@ const Registration kEmulate([](Commands& commands) {
   CLI::App& command =
       commands.add("emulate", "Play the detector: send its frames to the front-ends as UDP packets",
                    [options](const Invocation& in) { return emulate(in, *options); });
-  options->command = &command;
+  options->command = &commands.for_any_detector(command);
   command.add_option("--modules", options->modules, "Which to play (default: all)")
       ->transform(decimal())
       ->delimiter(',');

@@ -200,13 +200,16 @@ class Doctor {
   }
 
   std::string packets() {
-    if (config_.detector.source != DetectorConfig::Source::udp || count(Role::frontend) == 0) {
-      return "no node here receives UDP";
-    }
+    const auto receives = [this](NodeId node) {
+      return node.role == Role::frontend &&
+             config_.detector_numbered(detector_of(node)).source == DetectorConfig::Source::udp;
+    };
+    if (std::ranges::none_of(local_, receives)) return "no node here receives UDP";
     std::set<std::string> said;
     for (const NodeId node : local_) {
-      if (node.role != Role::frontend) continue;
-      for (const UdpFlaw& flaw : check_udp(config_, node.index)) {
+      if (!receives(node)) continue;
+      const Config view = config_.view_of(detector_of(node));
+      for (const UdpFlaw& flaw : check_udp(view, within_detector(node).index)) {
         if (said.insert(flaw.found).second) note(problem, flaw.found, flaw.fix);
       }
     }
@@ -345,11 +348,14 @@ class Doctor {
     const auto has = static_cast<double>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
     // Beside its buffer, a front-end has its dark offsets and the fragment that it is encoding.
     // With UDP, its intake process keeps as much again.
-    const DetectorConfig& detector = config_.detector;
-    const bool has_intake = detector.source == DetectorConfig::Source::udp;
-    const std::size_t fragments = detector.room() + 2 + (has_intake ? detector.slots() + 2 : 0);
-    const auto buffers =
-        static_cast<double>(count(Role::frontend) * fragments * detector.shape.fragment_bytes());
+    double buffers = 0;
+    for (const NodeId node : local_) {
+      if (node.role != Role::frontend) continue;
+      const DetectorConfig& detector = config_.detector_numbered(detector_of(node));
+      const bool has_intake = detector.source == DetectorConfig::Source::udp;
+      const std::size_t fragments = detector.room() + 2 + (has_intake ? detector.slots() + 2 : 0);
+      buffers += static_cast<double>(fragments * detector.shape.fragment_bytes());
+    }
     const double most =
         buffers + static_cast<double>(count(Role::builder) * config_.hall.builder_memory_bytes +
                                       count(Role::storage) * config_.hall.storage_memory_bytes);

@@ -205,8 +205,14 @@ std::vector<pid_t> running_nodes(const Config& config) {
                                    {Role::storage, kMaxStorage},
                                    {Role::device_server, kMaxDeviceServers},
                                    {Role::control, kMaxControl}}) {
-    for (unsigned index = 0; index < most; ++index) {
-      if (const auto pid = names.pid_of(node_name({role, index}))) pids.push_back(*pid);
+    const unsigned further = serves_one_detector(role) ? kMostFurtherDetectors : 0;
+    for (unsigned detector = 0; detector <= further; ++detector) {
+      for (unsigned index = 0; index < most; ++index) {
+        const NodeId node = within_hall({role, index}, detector);
+        const std::optional<pid_t> pid = names.pid_of(node_name(node));
+        if (pid) pids.push_back(*pid);
+        if (!pid && detector != 0 && !config.has(node)) break;
+      }
     }
   }
   return pids;

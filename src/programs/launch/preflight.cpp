@@ -60,10 +60,11 @@ void prepare_to_start(const Config& config, std::span<const NodeId> nodes) {
   };
   std::vector<NodeId> starting(nodes.begin(), nodes.end());
   std::erase_if(starting, runs_elsewhere);
-  const auto is_frontend = [](NodeId node) { return node.role == Role::frontend; };
-  if (config.detector.source == DetectorConfig::Source::replay &&
-      std::ranges::any_of(starting, is_frontend)) {
-    require_mounted(config.detector.replay_file);
+  for (const NodeId node : starting) {
+    const DetectorConfig& detector = config.detector_numbered(detector_of(node));
+    if (node.role == Role::frontend && detector.source == DetectorConfig::Source::replay) {
+      require_mounted(detector.replay_file);
+    }
   }
   if (!starting.empty()) refuse_root_in_services_folder(config);
   check_inputs(config, starting);

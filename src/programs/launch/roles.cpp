@@ -36,6 +36,7 @@
 #include "launch/working_memory.h"
 #include "metrics/metrics_server.h"
 #include "net/socket_host.h"
+#include "protocol/detector_node.h"
 #include "source_plugin/plugin_source.h"
 #include "stages/child_stages.h"
 #include "udp/udp_source.h"
@@ -149,8 +150,13 @@ void serve(SocketHost& host, Node&& role) {
   host.run(node);
 }
 
-Overlap overlap_of(const Config& config) {
-  if (config.detector.sample_motor.empty()) return {};
+void serve_detector(SocketHost& host, const MakeNode& make) {
+  serve(host, std::move(*make_for_its_detector(host, host.config(), make)));
+}
+
+Overlap overlap_of(Config config, const DetectorConfig& detector) {
+  if (detector.sample_motor.empty()) return {};
+  config.detector = detector;
   return [motor = std::make_shared<SampleMotor>(config)] { return motor->overlap(); };
 }
 
@@ -162,29 +168,41 @@ void check_stages(const Config& config) {
   }
 }
 
-void check_sample_motor(const Config& config) {
-  const std::string& name = config.detector.sample_motor;
+void check_sample_motor(const Config& config, const std::string& name) {
   if (name.empty() || devices::Directory(config).locate(name)) return;
   throw std::runtime_error(fmt::format("detector.sample_motor: there is no device {}", name));
+}
+
+// For those of the nodes that serve it.
+void check_detector(const Config& config, unsigned number, std::span<const NodeId> nodes) {
+  const DetectorConfig& detector = config.detector_numbered(number);
+  const auto starts = [&](Role role) {
+    return std::ranges::any_of(
+        nodes, [&](NodeId node) { return node.role == role && detector_of(node) == number; });
+  };
+  for (const NodeId node : nodes) {
+    if (node.role != Role::frontend || detector_of(node) != number) continue;
+    check_source(detector, within_detector(node).index);
+  }
+  if (starts(Role::frontend)) check_sample_motor(config, detector.sample_motor);
+  if (starts(Role::frontend) && detector.source == DetectorConfig::Source::plugin) {
+    check_plugin_source(detector);
+  }
+  if (starts(Role::builder)) check_stages(config.view_of(number));
 }
 
 }  // namespace
 
 void check_inputs(const Config& config, std::span<const NodeId> nodes) {
   try {
-    for (const NodeId node : nodes) {
-      if (node.role == Role::frontend) check_source(config.detector, node.index);
+    for (unsigned number = 0; number < config.detectors(); ++number) {
+      check_detector(config, number, nodes);
     }
     const auto starts = [&](Role role) {
       return std::ranges::count(nodes, role, &NodeId::role) != 0;
     };
     if (starts(Role::device_server) || starts(Role::control)) devices::check_devices(config);
     if (starts(Role::device_server)) devices::check_classes(config);
-    if (starts(Role::frontend)) check_sample_motor(config);
-    if (starts(Role::frontend) && config.detector.source == DetectorConfig::Source::plugin) {
-      check_plugin_source(config.detector);
-    }
-    if (starts(Role::builder)) check_stages(config);
     if (starts(Role::storage)) read_gain_file(config);
   } catch (const std::exception& error) {
     throw ConfigError(fmt::format("{}: {}", config.file.string(), error.what()));
@@ -193,34 +211,40 @@ void check_inputs(const Config& config, std::span<const NodeId> nodes) {
 
 // A node listens only once its slow preparations are over, so that peers do not wait on it.
 void serve_role(const Config& config, NodeId self) {
-  ready_working_memory(config, self);
+  const Config own = detector_of(self) == 0 ? config : config.view_of(detector_of(self));
+  const unsigned index = within_detector(self).index;
+  ready_working_memory(own, within_detector(self));
   switch (self.role) {
     case Role::frontend: {
       std::unique_ptr<FrameMaker> maker;
       std::unique_ptr<Source> source;
-      if (config.detector.source == DetectorConfig::Source::udp) {
-        source = open_udp_source(config, self.index);
-      } else if (config.detector.source == DetectorConfig::Source::plugin) {
-        source = open_plugin_source(config.detector, self.index);
-      } else if (config.detector.source == DetectorConfig::Source::dectris) {
-        source = open_dectris_source(config.detector);
+      if (own.detector.source == DetectorConfig::Source::udp) {
+        source = open_udp_source(own, index);
+      } else if (own.detector.source == DetectorConfig::Source::plugin) {
+        source = open_plugin_source(own.detector, index);
+      } else if (own.detector.source == DetectorConfig::Source::dectris) {
+        source = open_dectris_source(own.detector);
       } else {
-        maker = open_frame_maker(config.detector, self.index, overlap_of(config));
+        maker = open_frame_maker(own.detector, index, overlap_of(config, own.detector));
       }
       SocketHost host(config, self);
-      if (maker) source = std::make_unique<ClockedSource>(host, config.detector, *maker);
+      if (maker) source = std::make_unique<ClockedSource>(host, own.detector, *maker);
       Feed feed{std::move(source), [&host](auto task) { host.post(std::move(task)); }};
-      serve(host, Frontend(host, host.config(), std::move(feed)));
+      serve_detector(host, [&](Host& its, const Config& view) {
+        return std::make_unique<Frontend>(its, view, std::move(feed));
+      });
       break;
     }
     case Role::builder: {
       MappedConstantsCache cache(config.hall.data_dir / ".cache");
       std::optional<stages::SharedFrames> frames;
-      if (!config.processing.stages.empty()) frames.emplace(config);
+      if (!own.processing.stages.empty()) frames.emplace(own);
       SocketHost host(config, self);
       const auto runner =
-          frames ? std::make_unique<stages::ChildStages>(host, config, *frames) : nullptr;
-      serve(host, Builder(host, host.config(), cache, runner.get()));
+          frames ? std::make_unique<stages::ChildStages>(host, own, *frames) : nullptr;
+      serve_detector(host, [&](Host& its, const Config& view) {
+        return std::make_unique<Builder>(its, view, cache, runner.get());
+      });
       break;
     }
     case Role::storage: {

@@ -56,15 +56,34 @@ std::vector<unsigned> missing_modules(const RunReader::Train& train) {
   return missing;
 }
 
+// Empty unless the track is a further detector's.
+std::string detector_in(const std::filesystem::path& folder, RunId track) {
+  const std::optional<Manifest> manifest = read_manifest(folder, track, ManifestLines::heading);
+  return manifest && manifest->is_detector ? manifest->source_name : "";
+}
+
 std::vector<std::unique_ptr<SourceReader>> open_sources(const RunReader& reader) {
   return unlocked([&] {
     const ReadingIndex& index = reader.index();
     std::vector<std::unique_ptr<SourceReader>> sources;
     for (const RunId id :
          tracks_in(index.folder, index.manifest.value_or(Manifest{.run = index.run}))) {
-      sources.push_back(std::make_unique<SourceReader>(index.folder, id));
+      if (detector_in(index.folder, id).empty()) sources.push_back(std::make_unique<SourceReader>(index.folder, id));
     }
     return sources;
+  });
+}
+
+// The further detectors' names, and their tracks.
+std::map<std::string, std::uint32_t> find_detectors(const RunReader& reader) {
+  return unlocked([&] {
+    const ReadingIndex& index = reader.index();
+    std::map<std::string, std::uint32_t> detectors;
+    for (const RunId id :
+         tracks_in(index.folder, index.manifest.value_or(Manifest{.run = index.run}))) {
+      if (std::string name = detector_in(index.folder, id); !name.empty()) detectors[name] = raw(id);
+    }
+    return detectors;
   });
 }
 
@@ -112,13 +131,13 @@ void bind_reader(py::module_& module) {
       .def_readonly("is_described", &RunReader::Train::is_described)
       .def_property_readonly("missing_modules", missing_modules);
   py::class_<RunReader>(module, "RunReader")
-      .def(py::init([](const std::filesystem::path& folder) {
-        return unlocked([&] { return std::make_unique<RunReader>(folder); });
+      .def(py::init([](const std::filesystem::path& folder, std::uint32_t track) {
+        return unlocked([&] { return std::make_unique<RunReader>(folder, RunId{track}); });
       }))
       .def("facts",
            [](const RunReader& reader) {
              const ReadingIndex& index = reader.index();
-             return py::make_tuple(raw(index.run), processing_name(reader.processing()),
+             return py::make_tuple(run_number(index.run), processing_name(reader.processing()),
                                    ranges_of(index), index.modules.members(), reader.planes(),
                                    reader.rows(), reader.cols(), name_of(reader.pixel()));
            })
@@ -146,6 +165,7 @@ void bind_reader(py::module_& module) {
              return std::pair(scan.metadata, fields_of(scan.steps));
            })
       .def("open_sources", open_sources)
+      .def("detectors", find_detectors)
       .def("read", read);
   py::class_<SourceReader>(module, "SourceReader")
       .def("facts", source_facts)

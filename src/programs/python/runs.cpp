@@ -16,6 +16,7 @@
 #include "python/steps.h"
 
 namespace py = pybind11;
+#include "catalog/required.h"
 
 namespace trainline::python {
 namespace {
@@ -101,8 +102,8 @@ std::map<std::string, std::vector<SourceRow>> source_ledgers(const Config& confi
                                                              std::uint32_t run) {
   std::map<std::string, std::vector<SourceRow>> all;
   for (const SourceLedger& ledger : interruptible(config).source_ledgers(RunId{run})) {
-    std::vector<SourceRow>& rows = all[ledger.source.name];
-    for (const auto& [train, reason] : ledger.decided) {
+    std::vector<SourceRow>& rows = all[ledger.name()];
+    for (const TrainId train : ledger.decided()) {
       const SourceLedger::Row row = ledger.row(train);
       rows.emplace_back(raw(train), row.outcome, row.reason);
     }
@@ -131,7 +132,7 @@ py::tuple fields(const RunSummary& summary) {
       raw(run.id), raw(run.first), run.last ? py::cast(raw(*run.last)) : py::none(),
       processing_name(run.settings.processing), run.settings.dark,
       state_name(state_of(run, summary.tracks, std::chrono::system_clock::now())),
-      run.tally.complete, run.tally.partial, run.tally.lost, run.step(), or_none(labels.sample),
+      tally_with_required(run).complete, tally_with_required(run).partial, run.tally.lost, run.step(), or_none(labels.sample),
       or_none(labels.proposal), or_none(labels.comment), listed(&Pulse::id), listed(&Pulse::cell),
       to_seconds(run.settings.beat.trigger_of(run.first)), run.harvest.hits, run.stored_bytes,
       has_unverified_trains(run.settings),

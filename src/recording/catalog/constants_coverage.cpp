@@ -127,7 +127,7 @@ std::string why_counts_are_lost(const Run& dark, unsigned module, GainMode mode,
     return fmt::format(
         "the constants of run {} are from an earlier release, and do not say which modes, stages "
         "and cells they cover{}",
-        raw(dark.id), kRenewThem);
+        run_number(dark.id), kRenewThem);
   }
   // In fixg0 no pixel leaves the first stage.
   if (mode.switching == GainMode::Switching::fixed_0) stages = 1;

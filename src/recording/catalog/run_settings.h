@@ -58,7 +58,8 @@ struct RunSettings {
   // Of an armed run. It is set once, before any train is built, and so is a geometry if none was
   // given.
   std::optional<ImageSeries> series;
-  bool required = false;  // Of a further detector's track. A source has its own.
+  // Of a track: a train that lacks it is partial. Of a run: it has such a track (required.h).
+  bool required = false;
 
   // If so, only its verdicts have its trains' times, and `beat` is an estimate (trigger_time.h).
   [[nodiscard]] bool has_own_ids() const {
@@ -67,6 +68,8 @@ struct RunSettings {
   }
   // It waits for one series of images, whose first is its first train.
   [[nodiscard]] bool is_armed() const { return identified_by == IdentifiedBy::image_number; }
+  // Empty for a program's track, whose files name no module.
+  [[nodiscard]] std::string detector_in_names() const { return source ? "" : detector_name; }
   [[nodiscard]] bool has_blocks() const { return block_trains > 1; }
   // A *cell* is the trains from one such multiple to the next.
   [[nodiscard]] std::uint32_t cell_trains() const { return has_blocks() ? block_trains : 1; }

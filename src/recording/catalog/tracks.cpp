@@ -63,7 +63,8 @@ Run make_track(const Run& run, unsigned index, const SourceSpec& source) {
       .labels = whole.labels,
       .protection = whole.protection,
       .identified_by = whole.identified_by,
-      .source = source};
+      .source = source,
+ .required = source.required};
   return begin_track(run, index, settings, due);
 }
 

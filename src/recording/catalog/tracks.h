@@ -24,9 +24,6 @@ inline bool is_detector_track(const Run& run) { return is_track(run.id) && !run.
 inline const std::string& source_name_of(const RunSettings& settings) {
   return settings.source ? settings.source->name : settings.detector_name;
 }
-inline bool is_required(const RunSettings& track) {
-  return track.source ? track.source->required : track.required;
-}
 
 // The source is due for one in so many of the run's trains, if for any.
 std::uint32_t trains_per_due(const RunSettings& run, const SourceSpec& source);

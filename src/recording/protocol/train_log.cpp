@@ -20,10 +20,10 @@ void TrainLog::note_incident(TrainKey train, std::string text) {
   // A client's output is its user's.
   if (++lines_ <= kMostLinesPerSecond && host_.self().role != Role::client) {
     if (train.count > 1) {
-      spdlog::info("run {} trains {} to {}: {}", raw(train.run), raw(train.train),
+      spdlog::info("run {} trains {} to {}: {}", run_number(train.run), raw(train.train),
                    raw(last_of(train)), text);
     } else {
-      spdlog::info("run {} train {}: {}", raw(train.run), raw(train.train), text);
+      spdlog::info("run {} train {}: {}", run_number(train.run), raw(train.train), text);
     }
   }
   add(incidents_, train, std::move(text));

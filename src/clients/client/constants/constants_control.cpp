@@ -23,7 +23,7 @@ void require_usable(const Run& dark, const Shape& shape) {
                                 : why_unusable(dark);
   if (cause.empty()) return;
   throw ClientError(dark.settings.dark && !dark.finished() ? Kind::refused : Kind::bad_request,
-                    fmt::format("run {} has no constants to use: {}", raw(dark.id), cause));
+                    fmt::format("run {} has no constants to use: {}", run_number(dark.id), cause));
 }
 
 std::vector<std::pair<ConstantsPart, ModuleSet>> parts_by_module(const Run& dark) {
@@ -56,11 +56,11 @@ ConstantsReport report_constants(const Catalog& catalog, const Run& dark) {
   }
   report.why_unused =
       dark.id <= in_use->choice.over
-          ? fmt::format("dark run {} was chosen instead", raw(in_use->id))
+          ? fmt::format("dark run {} was chosen instead", run_number(in_use->id))
           : fmt::format(
                 "it is worse than dark run {}: {}. To use it anyway, run `trainline "
-                "constants use {}`",
-                raw(in_use->id), fmt::join(why_worse(dark, *in_use), "; "), raw(dark.id));
+                "constants use {}{}`",
+                run_number(in_use->id), fmt::join(why_worse(dark, *in_use), "; "), run_number(dark.id), is_track(dark.id) ? " --detector " + dark.settings.detector_name : "");
   return report;
 }
 
@@ -69,6 +69,12 @@ Session::Step await_constants_step(Session& session, const StartRequest& request
           until = session.host().now() + kLongestWaitForConstants]() mutable {
     const Run* dark = dark_to_await(session.catalog(), session.config().detector.shape,
                                     request.dark, request.processing, request.keep);
+    for (const DetectorRequest& it : request.detectors) {
+      const std::optional<unsigned> number = session.config().number_of(it.name);
+      if (dark != nullptr || !number) continue;
+      dark = dark_to_await(session.catalog(), session.config().detector_numbered(*number).shape,
+                           request.dark, it.processing, it.keep);
+    }
     const bool waits = dark != nullptr && session.host().now() < until &&
                        session.cut_off_for() < kLongestOutage &&
                        state_of(*dark, session.host().wall()) != RunState::recording;
@@ -77,9 +83,9 @@ Session::Step await_constants_step(Session& session, const StartRequest& request
       throw ClientError(
           ClientError::Kind::refused,
           fmt::format("the constants of dark run {} were not ready in time; try again",
-                      raw(*awaited)));
+                      run_number(*awaited)));
     }
-    session.waiting_for(waits ? fmt::format("the constants of dark run {}", raw(dark->id)) : "");
+    session.waiting_for(waits ? fmt::format("the constants of dark run {}", run_number(dark->id)) : "");
     return !waits;
   };
 }

@@ -11,6 +11,7 @@
 #include "client/stubborn_read.h"
 #include "files/import/gain_file.h"
 #include "processing/calibration/constants.h"
+#include "config/load.h"
 
 namespace trainline {
 namespace {
@@ -214,9 +215,12 @@ Session::Step renewal_step(Session& session, std::vector<std::vector<ImportedFil
   const DetectorConfig& detector = session.config().detector;
   std::vector<NodeStatus> frontends;
   if (detector.gives_train_ids()) {
-    StatusOptions options{.nodes = session.config().nodes()};
-    std::erase_if(options.nodes, [](NodeId it) { return it.role != Role::frontend; });
-    frontends = query_status(session.config(), options);
+    const unsigned number = session.config().detector_number;
+    StatusOptions options;
+    for (unsigned module = 0; module < detector.shape.modules; ++module) {
+      options.nodes.push_back(within_hall(frontend_node(module), number));
+    }
+    frontends = query_status(number == 0 ? session.config() : load_config(session.config().file), options);
   }
   return Session::make_step<Renewal>(session, std::move(files), std::move(frontends), result);
 }
@@ -227,7 +231,7 @@ void require_still_in_use(const Session& session, RunId renewed) {
     throw ClientError(Kind::refused,
                       fmt::format("dark run {0} is renewing the constants; import after "
                                   "`trainline run wait {0}`",
-                                  raw(dark->id)));
+                                  run_number(dark->id)));
   }
   if (in_use_id(session) != renewed) throw RenewalOvertaken();
 }

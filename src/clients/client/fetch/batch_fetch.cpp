@@ -147,7 +147,7 @@ bool BatchFetch::replace() {
         const RunSettings settings = context_.settings();
         for (const unsigned module : manifest.selection.modules.members()) {
           old.push_back({visible_name({{context_.run, sequence}, module_part(module)},
-                                      settings.processing, settings.detector_name)});
+                                      settings.processing, settings.detector_in_names())});
         }
       } else if (batch_.kind == Kind::tables) {
         // A fetch may have been killed between naming and listing them.

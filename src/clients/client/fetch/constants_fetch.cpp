@@ -9,6 +9,7 @@
 #include "files/folders/constants_links.h"
 #include "files/folders/export_file.h"
 #include "files/layout/run_tables.h"
+#include "files/names.h"
 #include "processing/calibration/constants.h"
 
 namespace trainline {
@@ -91,17 +92,17 @@ class ConstantsFetch final : public BatchFetch {
     }
     if (!lost.empty()) {
       own_report().losses.push_back(fmt::format(
-          "calibration/offset.h5: no storage node that answers has dark run {}'s constants for {}",
-          raw(settings.dark_run), modules_text(lost)));
+          "{}/offset.h5: no storage node that answers has dark run {}'s constants for {}",
+          constants_folder_name(context().run), run_number(settings.dark_run), modules_text(lost)));
       return false;
     }
     for (const unsigned module : context().manifest.selection.modules.members()) {
       context().constants[module] = constants[module];
     }
-    written_.start(context().session.host(), [folder = folder(), settings, constants] {
+    written_.start(context().session.host(), [folder = folder(), settings, constants, run = context().run] {
       return Paths{export_offsets(folder, settings.shape, settings.dark_run,
-                                  [&](unsigned module) { return constants[module]; }),
-                   export_pixel_maps(folder, settings, with_blanks(settings.shape, constants))};
+                                  [&](unsigned module) { return constants[module]; }, run),
+                   export_pixel_maps(folder, settings, with_blanks(settings.shape, constants), run)};
     });
     return true;
   }

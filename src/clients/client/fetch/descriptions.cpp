@@ -14,13 +14,13 @@ bool FolderConstants::load(FetchContext& context) {
   if (!settings.needs_constants() || !context.constants.empty()) return true;
   if (read_.idle()) {
     read_.start(context.session.host(),
-                [folder = context.folder, shape = settings.shape,
+                [folder = context.folder, run = context.run, shape = settings.shape,
                  dark = context.session.catalog().find(settings.dark_run)->constants,
                  modules = context.manifest.selection.modules] {
                   std::map<unsigned, Bytes> constants;
                   for (const unsigned module : modules.members()) {
                     constants[module] =
-                        read_constants(folder, shape, module, dark[module].digest.crc);
+                        read_constants(folder, run, shape, module, dark[module].digest.crc);
                   }
                   return constants;
                 });
@@ -32,13 +32,14 @@ bool FolderConstants::load(FetchContext& context) {
 
 bool Descriptions::write(FetchContext& context, FetchReport& report) {
   using Batch = Manifest::Batch;
-  const RunSettings settings = with_later_keys(context.settings(), context.session.config());
   if (has_ended_) return true;
+  const Config config = context.session.config().view_for(context.settings().shape.detector);
+  const RunSettings settings = with_later_keys(context.settings(), config);
   const auto end = [&] {
     const RunSettings& stored = context.session.run(context.run).settings;
     if (context.manifest.selection.as_photons || !report.crystallography.empty() ||
         context.settings().conversion != stored.conversion) {
-      std::ranges::copy(notes_on_keys(stored, context.session.config()),
+      std::ranges::copy(notes_on_keys(stored, config),
                         std::back_inserter(report.notes));
     }
     return has_ended_ = true;
@@ -50,7 +51,7 @@ bool Descriptions::write(FetchContext& context, FetchReport& report) {
   if (written_.idle()) {
     const FetchedRun run{context.folder,    context.run,
                          settings,          context.manifest.selection.as_photons,
-                         context.constants, context.session.config().geometry};
+                         context.constants, config.geometry};
     // An export vouches for every file, and cannot tell an edit from damage.
     const Edits edits = context.is_export ? Edits::are_set_aside : Edits::stay;
     written_.start(context.session.host(), [run, edits,

@@ -486,18 +486,30 @@ class FetchWithTracks {
   };
 
   void begin(Part& part) {
-    const FetchOptions of_track{.follow = options_.follow, .trains = options_.trains};
+    FetchOptions of_track{.follow = options_.follow, .trains = options_.trains};
+    if (const Run& run = session_.run(part.id); is_detector_track(run)) {
+      // A choice of some modules is among the main detector's.
+      if (options_.modules == ModuleSet{}) of_track.modules = ModuleSet{};
+      const RunSettings& settings = run.settings;
+      of_track.as_photons = options_.as_photons && settings.needs_constants();
+      if (options_.as_photons && !of_track.as_photons && !settings.shape.counts_photons) {
+        part.report.notes.emplace_back("It has no constants, so its frames are not photons.");
+      }
+    }
     part.fetch =
         std::make_unique<Fetch>(session_, part.id, folder_, is_track(part.id) ? of_track : options_,
                                 is_track(part.id) ? part.report : report_);
   }
 
   void add_report(Part& track) {
-    const std::string& name = session_.run(track.id).settings.source.value().name;
+    const std::string& name = source_name_of(session_.run(track.id).settings);
     FetchReport& own = track.report;
     report_.sources[name] = own.trains;
     report_.more_to_come = report_.more_to_come || own.more_to_come;
     for (std::string& loss : own.losses) loss.insert(0, name + ": ");
+    for (std::string& note : own.notes) note.insert(0, name + ": ");
+    std::ranges::copy(own.crystallography, std::back_inserter(report_.crystallography));
+    own.offsets.reset();
     own.trains = own.kept_trains = own.rebuilt_trains = 0;
     add_to(report_, own);
   }

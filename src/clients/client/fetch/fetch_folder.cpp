@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "catalog/constants_coverage.h"
+#include "catalog/tracks.h"
 #include "client/fetch/later_keys.h"
 #include "client/runs/run_facts.h"
 #include "files/folders/constants_links.h"
@@ -42,7 +43,7 @@ bool is_expected(const FetchContext& context, const std::string& name) {
            (has_whole_ranges && sequence.index == 0);
   }
   const std::optional<FileKey> key = parse_file_name(run.id, name);
-  return key && name == visible_name(*key, processing, run.settings.detector_name) &&
+  return key && name == visible_name(*key, processing, run.settings.detector_in_names()) &&
          manifest.selection.modules.contains(key->part.index) &&
          (manifest.batches.contains({Kind::frames, sequence.index}) ||
           (has_whole_ranges && sequence.index < decided_ranges(run)));
@@ -91,38 +92,39 @@ Manifest manifest_for(const Session& session, RunId id, const FetchOptions& opti
                     .conversion = settings.conversion,
                     .selection = {.modules = options.modules.value_or(all)}};
   manifest.tracks = settings.tracks;
-  if (settings.source) manifest.source_name = settings.source->name;
+  if (is_track(id)) manifest.source_name = source_name_of(settings);
+  manifest.is_detector = is_detector_track(run);
   Manifest::Selection& selection = manifest.selection;
   if (settings.needs_constants())
     manifest.dark_uid = session.catalog().find(settings.dark_run)->uid;
   if (const ModuleSet unknown = selection.modules - all; !unknown.empty()) {
-    refuse("run {} has no {}; it has {}", raw(id), modules_text(unknown), modules_text(all));
+    refuse("run {} has no {}; it has {}", run_number(id), modules_text(unknown), modules_text(all));
   }
   if (options.trains) {
     std::tie(selection.first, selection.last) = *options.trains;
     if (selection.first > selection.last) refuse("the first train comes after the last");
     if (const TrainId first = run.train_from(selection.first);
         !is_track(id) && (selection.last < first || !run.contains(first))) {
-      refuse("run {} has none of those trains; its train IDs go from {}{}", raw(id), raw(run.first),
+      refuse("run {} has none of those trains; its train IDs go from {}{}", run_number(id), raw(run.first),
              run.last ? fmt::format(" to {}", raw(*run.last)) : " on");
     }
   }
   if (options.as_photons && settings.needs_constants() &&
       settings.processing != Processing::photons) {
-    const RunSettings counted = with_later_keys(settings, session.config());
+    const RunSettings counted = with_later_keys(settings, session.config().view_for(settings.shape.detector));
     if (const std::string keys = counted.unstated.keys(); !keys.empty()) {
       refuse(
           "the photons of run {} cannot be counted: it began without {}; state that in a "
           "configuration with the run's [detector] and wavelength, and fetch again",
-          raw(id), keys);
+          run_number(id), keys);
     }
     const std::string misfit =
         why_gains_misfit(*session.catalog().find(settings.dark_run), counted);
-    if (!misfit.empty()) refuse("the photons of run {} cannot be counted: {}", raw(id), misfit);
+    if (!misfit.empty()) refuse("the photons of run {} cannot be counted: {}", run_number(id), misfit);
     manifest.conversion = counted.conversion;
   }
   if (options.as_photons && !settings.needs_constants() && !settings.shape.counts_photons) {
-    refuse("run {} was recorded without constants, so its photons cannot be counted", raw(id));
+    refuse("run {} was recorded without constants, so its photons cannot be counted", run_number(id));
   }
   selection.as_photons = options.as_photons && settings.processing != Processing::photons &&
                          !settings.shape.counts_photons;

@@ -261,7 +261,7 @@ std::vector<FileSum> FramesFetch::archived_files() const {
   files.reserve(lanes_.size());
   for (const auto& [module, lane] : lanes_) {
     files.push_back(
-        {visible_name({range_, module_part(module)}, settings.processing, settings.detector_name)});
+        {visible_name({range_, module_part(module)}, settings.processing, settings.detector_in_names())});
   }
   return files;
 }
@@ -408,7 +408,7 @@ void FramesFetch::report_gaps() {
     const RunSettings settings = context().settings();
     report_.losses.push_back(fmt::format(
         "{}: module {} of train {} {}{}",
-        visible_name(file_for(module), settings.processing, settings.detector_name), module,
+        visible_name(file_for(module), settings.processing, settings.detector_in_names()), module,
         raw(gap.first), gap.cause,
         gap.trains == 1
             ? ""

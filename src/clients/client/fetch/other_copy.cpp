@@ -12,6 +12,7 @@
 #include "client/runs/run_facts.h"
 #include "files/folders/archive_label.h"
 #include "files/folders/manifest.h"
+#include "catalog/tracks.h"
 
 namespace trainline {
 namespace {
@@ -82,7 +83,7 @@ Lack find_lack_with_tracks(const Run& run, std::span<const Run> tracks, const Ex
   for (const Run& track : tracks) {
     if (lack) break;
     lack = find_lack_in_time(track, copy, Depth::every_byte);
-    if (lack) lack = fmt::format("as for {}, {}", track.settings.source.value().name, *lack);
+    if (lack) lack = fmt::format("as for {}, {}", source_name_of(track.settings), *lack);
   }
   return lack;
 }

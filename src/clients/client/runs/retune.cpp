@@ -55,9 +55,10 @@ void require_geometry(const RetuneRequest& request, const Config& config, const 
   // A geometry file is read only as a run starts.
   if (!config.geometry || config.geometry->file.empty())
     require(config.geometry, "the configuration");
-  for (const Run& run : catalog.runs(RunIndex::Group::open)) {
+  for (const RunId id : catalog.open_runs(config.detector.shape.detector)) {
+    const Run& run = *catalog.find(id);
     if (run.settings.keep != Keep::spots) continue;
-    require(run.settings.geometry, fmt::format("run {}", raw(run.id)));
+    require(run.settings.geometry, fmt::format("run {}", run_number(run.id)));
   }
 }
 
@@ -114,22 +115,22 @@ class Retuning {
       return false;
     }
     // A proposal is replaced only once the catalog can no longer accept it.
-    if (!proposer_.has_begun() || catalog.newest_tuning().revision >= made_.revision ||
-        made_.from < catalog.retunable_from(horizon_)) {
+    if (!proposer_.has_begun() || catalog.newest_tuning(detector_).revision >= made_.revision ||
+        made_.from < catalog.retunable_from(horizon_, detector_)) {
       draft(catalog, *now);
     }
     deadline_.enforce();
     // A run from before train IDs were lowered is still closing, which takes a few seconds.
     if (made_.from > horizon_) return false;
-    proposer_.pursue({Retune{made_, horizon_, drafted_at_, request_.from.has_value()}});
+    proposer_.pursue({Retune{made_, horizon_, drafted_at_, request_.from.has_value(), detector_}});
     return false;
   }
 
  private:
   // If the detector's IDs have fallen behind since, it begins at a lower one than was drafted.
   bool has_made(const Catalog& catalog) {
-    const auto found = std::ranges::find(catalog.tunings(), made_.revision, &Tuning::revision);
-    if (found == catalog.tunings().end()) return false;
+    const auto found = std::ranges::find(catalog.tunings(detector_), made_.revision, &Tuning::revision);
+    if (found == catalog.tunings(detector_).end()) return false;
     Tuning expected = made_;
     if (!request_.from) expected.from = std::min(made_.from, found->from);
     if (*found != expected) return false;
@@ -144,7 +145,7 @@ class Retuning {
   // The IDs have gone back, and the hall has yet to say where that ends the run.
   [[nodiscard]] bool is_ahead_of_its_end(const Catalog& catalog, WallTime now) const {
     const TrainId soon = present_beat().train_at(now + kNotice);
-    return std::ranges::any_of(catalog.open_runs(), [&](RunId id) {
+    return std::ranges::any_of(catalog.open_runs(detector_), [&](RunId id) {
       const Run& run = *catalog.find(id);
       return run.settings.has_own_ids() && run.end_cause == EndCause::none &&
              run.tally.total() != 0 && run.newest_decided > soon;
@@ -152,9 +153,9 @@ class Retuning {
   }
 
   // All trains of such runs have come, whatever their IDs.
-  static TrainId last_before_jump(const Catalog& catalog) {
+  [[nodiscard]] TrainId last_before_jump(const Catalog& catalog) const {
     TrainId last{};
-    for (const RunId id : catalog.open_runs()) {
+    for (const RunId id : catalog.open_runs(detector_)) {
       const Run& run = *catalog.find(id);
       if (run.end_cause == EndCause::ids_jumped) last = std::max(last, run.last.value_or(last));
     }
@@ -166,13 +167,13 @@ class Retuning {
     const Beat beat = present_beat();
     drafted_at_ = beat.train_at(now);
     horizon_ = tuning_horizon(beat, drafted_at_);
-    const bool is_filtering = std::ranges::any_of(catalog.open_runs(), [&](RunId run) {
+    const bool is_filtering = std::ranges::any_of(catalog.open_runs(detector_), [&](RunId run) {
       return catalog.find(run)->settings.keep != Keep::all;
     });
     const TrainId passed = is_filtering ? beat.train_at(now + kSafeNotice) : drafted_at_;
     const TrainId earliest = beat.train_from(
-        std::max({catalog.retunable_from(horizon_), passed + 1, last_before_jump(catalog) + 1}));
-    made_ = catalog.newest_tuning();
+        std::max({catalog.retunable_from(horizon_, detector_), passed + 1, last_before_jump(catalog) + 1}));
+    made_ = catalog.newest_tuning(detector_);
     apply(request_, detector, made_);
     require_geometry(request_, session_.config(), catalog);
     ++made_.revision;
@@ -190,6 +191,7 @@ class Retuning {
   }
 
   Session& session_;
+  DetectorId detector_ = session_.config().detector.shape.detector;
   RetuneRequest request_;
   Tuning& made_;
   TrainId drafted_at_{};
@@ -208,6 +210,7 @@ Session::Step ask_about_builders(Session& session, std::function<TuningRequest()
         Host& host = session.host();
         if (!request) {
           request = question();
+          request->detector = session.config().detector.shape.detector;
           until = host.now() + kWaitForBuilders;
         }
         const bool is_due = host.now() >= ask_at;

@@ -118,13 +118,15 @@ Session::Step delete_step(Session& session, RunId run, std::optional<RunUid> uid
     if (!proposer.has_begun()) {
       for (const RunId id : with_tracks(session.run(run))) require_deletable(session.run(id));
       uid = uid.value_or(session.run(run).uid);
-      if (const Run* heir = heir_in_use(session.catalog(), session.run(run))) {
+      for (const RunId id : with_tracks(session.run(run))) {
+        const Run* heir = heir_in_use(session.catalog(), session.run(id));
+        if (heir == nullptr) continue;
         throw ClientError(
             Kind::refused,
             fmt::format(
                 "parts of run {}'s constants would stay in use, since run {} has taken them over "
                 "(see `trainline constants show`). First replace those parts, or delete run {}",
-                raw(run), raw(heir->id), raw(heir->id)));
+                raw(run), run_number(heir->id), run_number(heir->id)));
       }
     }
     const Run* found = session.catalog().find(run);

@@ -5,6 +5,7 @@
 #include "catalog/damage.h"
 #include "catalog/end_cause.h"
 #include "catalog/exports.h"
+#include "catalog/required.h"
 #include "catalog/unverified.h"
 #include "client/runs/run_facts.h"
 #include "client/runs/whole_run.h"
@@ -36,7 +37,7 @@ Json run_json(const Run& run, std::span<const Run> tracks) {
     return numbers.empty() ? Json() : Json(pulse_list_text(numbers));
   };
   return {
-      {"run", raw(run.id)},
+      {"run", run_number(run.id)},
       {"first_train", raw(run.first)},
       {"last_train", run.last ? Json(raw(*run.last)) : Json()},
       {"train_id_step", run.step()},
@@ -51,13 +52,13 @@ Json run_json(const Run& run, std::span<const Run> tracks) {
       {"pulses", listed(&Pulse::id)},
       {"cells", listed(&Pulse::cell)},
       {"dark", settings.dark},
-      {"dark_run", settings.needs_constants() ? Json(raw(settings.dark_run)) : Json()},
+      {"dark_run", settings.needs_constants() ? Json(run_number(settings.dark_run)) : Json()},
       {"state", state_name(state_of(run, tracks, std::chrono::system_clock::now()))},
       {"interrupted", run.end_cause == EndCause::hall_down},
       {"end_cause", text_of(run.end_cause).name},
       {"end_label", text_of(run.end_cause).label},
-      {"complete", run.tally.complete},
-      {"partial", run.tally.partial},
+      {"complete", tally_with_required(run).complete},
+      {"partial", tally_with_required(run).partial},
       {"lost", run.tally.lost},
       {"damaged", is_damaged(run, tracks)},
       {"damaged_trains", damage.trains},

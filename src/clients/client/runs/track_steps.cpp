@@ -2,6 +2,7 @@
 
 #include "client/runs/ledger_feed.h"
 #include "client/verify/verify.h"
+#include "catalog/tracks.h"
 
 namespace trainline {
 
@@ -23,7 +24,7 @@ Session::Step verify_track_step(Session& session, RunId track, bool read_all,
   return [&session, track, &report, own, verify = verify_step(session, track, read_all, *own)] {
     if (!verify()) return false;
     for (const std::string& problem : own->problems) {
-      report.problems.push_back(session.run(track).settings.source.value().name + ": " + problem);
+      report.problems.push_back(source_name_of(session.run(track).settings) + ": " + problem);
     }
     report.bytes += own->bytes;
     report.silent = report.silent | own->silent;
@@ -40,9 +41,9 @@ Session::Step verify_track_step(Session& session, RunId track, bool read_all,
 
 Session::Step source_ledger_step(Session& session, RunId track,
                                  std::vector<SourceLedger>& ledgers) {
-  ledgers.push_back({session.run(track).settings.source.value()});
+  ledgers.emplace_back(session.run(track));
   const auto add = [&ledgers](const RunSettings& /*track*/, std::span<const LedgerRow> rows) {
-    for (const LedgerRow& row : rows) ledgers.back().decided[row.train] = row.reason;
+    for (const LedgerRow& row : rows) ledgers.back().add(row);
   };
   return Session::make_step<LedgerFeed>(session, track, /*follow=*/false, add);
 }

@@ -39,7 +39,7 @@ Json result_json(const TrainResult& result, const Tuning& tuning) {
   for (const StageResult& stage : result.stages) {
     stages[stage.name] = {{"state", stage_state_name(stage.state)}, {"values", stage.values}};
   }
-  return {{"dark_run", raw(result.dark_run)},
+  return {{"dark_run", run_number(result.dark_run)},
           {"frames", result.frames},
           {"hits", result.is_measured() ? Json(result.hits) : Json()},
           {"hit_rate", result.hit_rate()},

@@ -42,7 +42,7 @@ std::string path_of(const Run& run, unsigned node, FileKey file) {
   if (file.part.kind == Part::Kind::module) {
     const std::vector<Segment> segments =
         homes_of(run.settings, *run.placement(file.range.index))[file.part.index];
-    name = visible_name(file, run.settings.processing, run.settings.detector_name,
+    name = visible_name(file, run.settings.processing, run.settings.detector_in_names(),
                         std::ranges::find(segments, node, &Segment::node) - segments.begin());
   }
   return fmt::format("{}/runs/{}/{}", node_name(storage_node(node)), run_folder_name(run.id), name);
@@ -181,7 +181,7 @@ AuditFindings audit_constants(const Run& dark, const Survey& survey,
   }
   for (const auto& [copies, modules] : by_copies) {
     findings.shortfalls.push_back(fmt::format("dark run {}'s constants for {} have {} on storage",
-                                              raw(dark.id), modules_text(modules),
+                                              run_number(dark.id), modules_text(modules),
                                               too_few_copies(copies, standard.due)));
   }
   return findings;

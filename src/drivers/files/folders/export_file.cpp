@@ -38,7 +38,7 @@ Hdf5Overlay describe_offsets(const Shape& shape, RunId dark_run,
                              std::span<const OffsetsPlace> places, std::uint64_t end) {
   const auto lock = hdf5::lock();
   OverlayFile file(end);
-  hdf5::set_attribute(file.root(), "dark_run", raw(dark_run));
+  hdf5::set_attribute(file.root(), "dark_run", run_number(dark_run));
   const hdf5::Handle properties = hdf5::timeless(H5P_DATASET_CREATE);
   const std::vector<hsize_t> chunk = extent_of_frames(shape, {1, 1});
   hdf5::checked(H5Pset_chunk(properties, static_cast<int>(chunk.size()), chunk.data()));
@@ -63,7 +63,7 @@ struct ExportFile::State {
       : key(key),
         contents(std::move(contents)),
         file(folder / visible_name(key, this->contents.settings.processing,
-                                   this->contents.settings.detector_name)) {}
+                                   this->contents.settings.detector_in_names())) {}
 
   void write_waiting() {
     for (Record& record : append_records(file.disk(), append_offset(end), waiting)) {
@@ -108,8 +108,8 @@ fs::path ExportFile::finish(const FrameMarks* marks) {
 // The array goes where a log would, and the same overlay describes it. So libhdf5 does no I/O, and
 // is not locked while constants are fetched.
 fs::path export_offsets(const fs::path& folder, const Shape& shape, RunId dark_run,
-                        const std::function<Bytes(unsigned module)>& constants_of) {
-  PartFile file(folder / "calibration" / "offset.h5");
+                        const std::function<Bytes(unsigned module)>& constants_of, RunId owner) {
+  PartFile file(folder / constants_folder_name(owner) / "offset.h5");
   std::uint64_t end = kLogStart;
   const auto append = [&](std::span<const std::byte> bytes) {
     write_padded(file, end, bytes);

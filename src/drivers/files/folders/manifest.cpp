@@ -63,6 +63,7 @@ Manifest read_heading(const Json& line) {
       .selection = {.as_photons = line.at("as_photons")}};
   manifest.tracks = line.value("sources", 0U);
   manifest.source_name = line.value("name", "");
+  manifest.is_detector = line.value("detector", false);
   if (manifest.tracks > kMostTracks || line.value("source", 0U) >= kMostTracks) {
     throw std::invalid_argument("there is no such source");
   }
@@ -78,7 +79,7 @@ Manifest read_heading(const Json& line) {
   return manifest;
 }
 
-Manifest::Batch read_batch(const Json& line, ModuleSet modules) {
+Manifest::Batch read_batch(const Json& line, RunId run, ModuleSet modules) {
   Manifest::Batch batch{line.at("batch"), line.at("sequence"), line.at("first_train"),
                         line.at("last_train")};
   if (!line.contains("files")) return batch;
@@ -93,7 +94,7 @@ Manifest::Batch read_batch(const Json& line, ModuleSet modules) {
   batch.files.emplace();
   for (const Json& file : line.at("files")) {
     const fs::path name = file.at("name").get<std::string>();
-    if (name.has_parent_path() && name.parent_path() != "calibration") {
+    if (name.has_parent_path() && name.parent_path() != constants_folder_name(run)) {
       throw std::invalid_argument("it names a file outside the folder");
     }
     // Readers go by the heading, and would silently leave this module out.
@@ -264,7 +265,7 @@ std::optional<Manifest> read_manifest(const fs::path& folder, RunId id, Manifest
         manifest->has_been_complete = manifest->has_been_complete || manifest->complete;
         manifest->ended = true;
       } else {
-        manifest->add(read_batch(line, manifest->selection.modules));
+        manifest->add(read_batch(line, manifest->run, manifest->selection.modules));
       }
     } catch (const std::exception& error) {
       throw std::runtime_error(
@@ -307,6 +308,7 @@ void ManifestWriter::begin(const Manifest& manifest) {
   if (manifest.tracks != 0) heading["sources"] = manifest.tracks;
   if (is_track(manifest.run))
     heading.update({{"source", track_index(manifest.run)}, {"name", manifest.source_name}});
+  if (manifest.is_detector) heading["detector"] = true;
   append(heading.dump());
 }
 

@@ -91,6 +91,7 @@ struct Manifest {
   bool has_been_complete = false;
   unsigned tracks = 0;      // Of its run.
   std::string source_name;  // Only in a track's.
+  bool is_detector = false;  // Likewise. Otherwise it is a program's.
 };
 
 enum class ManifestLines : std::uint8_t { all, heading };

@@ -14,7 +14,7 @@ RangeFiles::RangeFiles(const Run& run, std::uint32_t range, LedgerBlock ledger)
     : range_{run.id, range},
       processing_(run.settings.processing),
       step_(run.step()),
-      detector_(run.settings.detector_name),
+      detector_(run.settings.detector_in_names()),
       saved_(std::move(ledger)) {
   std::erase_if(saved_, [](const Verdict& verdict) { return saved_trains(verdict, 1).empty(); });
   if (!saved_.empty()) modules_ = ModuleSet::first(run.settings.shape.modules);

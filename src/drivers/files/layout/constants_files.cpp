@@ -7,6 +7,7 @@
 
 #include "base/crc.h"
 #include "files/hdf5.h"
+#include "files/names.h"
 #include "processing/calibration/constants.h"
 
 namespace trainline {
@@ -52,14 +53,15 @@ std::vector<std::byte> read_supplement(hid_t pixels, unsigned module) {
 
 }  // namespace
 
-Shape shape_of_constants(const fs::path& folder) {
+Shape shape_of_constants(const fs::path& folder, RunId owner) {
+  const fs::path calibration = folder / constants_folder_name(owner);
   const auto lock = hdf5::lock();
-  const hdf5::Handle file = hdf5::open_to_read(folder / "calibration" / "offset.h5");
+  const hdf5::Handle file = hdf5::open_to_read(calibration / "offset.h5");
   const auto extent = hdf5::extent_of(hdf5::Handle(H5Dopen2(file, "offset", H5P_DEFAULT)));
   if (extent.size() < 4) throw std::runtime_error("the offsets have too few dimensions");
   const auto size = [&](std::size_t axis) { return static_cast<std::uint32_t>(extent[axis]); };
   Shape shape{size(0), size(1), size(extent.size() - 2), size(extent.size() - 1)};
-  const hdf5::Handle pixels = hdf5::open_to_read(folder / "calibration" / "pixels.h5");
+  const hdf5::Handle pixels = hdf5::open_to_read(calibration / "pixels.h5");
   if (has_supplements(pixels)) {
     const hdf5::Handle group(H5Gopen2(pixels, "supplement", H5P_DEFAULT));
     shape.gain_stages = static_cast<GainStages>(hdf5::number_attribute(group, "gain_stages"));
@@ -67,18 +69,19 @@ Shape shape_of_constants(const fs::path& folder) {
   return shape;
 }
 
-Bytes read_constants(const fs::path& folder, const Shape& shape, unsigned module,
+Bytes read_constants(const fs::path& folder, RunId owner, const Shape& shape, unsigned module,
                      std::uint32_t crc) {
+  const fs::path calibration = folder / constants_folder_name(owner);
   Bytes constants;
   {
     const auto lock = hdf5::lock();
-    const hdf5::Handle pixels = hdf5::open_to_read(folder / "calibration" / "pixels.h5");
+    const hdf5::Handle pixels = hdf5::open_to_read(calibration / "pixels.h5");
     const std::vector<std::byte> supplement = read_supplement(pixels, module);
     constants = Bytes::allocate(constants_bytes(shape) + supplement.size());
     const auto offsets = offsets_in(shape, constants);
     std::ranges::fill(constants.span().subspan(offsets.size_bytes()), std::byte{});
     std::ranges::copy(supplement, constants.data() + constants_bytes(shape));
-    read_module(hdf5::open_to_read(folder / "calibration" / "offset.h5"), "offset", module,
+    read_module(hdf5::open_to_read(calibration / "offset.h5"), "offset", module,
                 offsets);
     const PixelMaps maps = pixel_maps_in(shape, constants);
     read_module(pixels, "gain", module, maps.gain);
@@ -88,7 +91,7 @@ Bytes read_constants(const fs::path& folder, const Shape& shape, unsigned module
   if (crc32c(constants.span()) != crc) {
     throw std::runtime_error(
         fmt::format("the constants of module {} in {} are damaged, or are not this run's", module,
-                    (folder / "calibration").string()));
+                    calibration.string()));
   }
   return constants;
 }

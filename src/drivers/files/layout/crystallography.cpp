@@ -260,7 +260,7 @@ CrystallographyFiles export_for_crystallography(const FetchedRun& fetched, const
     written.notes.push_back(fmt::format(
         "Run {} began with no orientation or pixel size stated, so it has that of today's "
         "configuration.",
-        raw(run.id)));
+        run_number(run.id)));
   }
   const ValueMeaning values = settings.shape.counts_photons
                                   ? meaning_of_counts(settings)

@@ -78,7 +78,7 @@ std::string crystfel_geometry(RunId id, const RunSettings& run, const ValueMeani
       "flag_equal = {}\nflag_lessthan = {}\nflag_morethan = {}\n"
       "mask0_data = /entry/instrument/detector/pixel_mask\nmask0_goodbits = 0\n"
       "mask0_badbits = {:#x}\n",
-      run.detector_name, raw(id), geometry.wavelength_angstrom, geometry.distance_mm / 1000,
+      run.detector_name, run_number(id), geometry.wavelength_angstrom, geometry.distance_mm / 1000,
       1000 / geometry.pixel_mm, values.per_photon, values.fill, values.lowest, values.highest,
       kNxmxMasked);
   if (run.keep == Keep::spots) {

@@ -95,7 +95,7 @@ void write_attributes(hid_t root, const FileContents& contents) {
   hdf5::set_attribute(root, "processing", std::string(processing_name(run.processing)).c_str());
   hdf5::set_attribute(root, "keep", std::string(keep_name(run.keep)).c_str());
   hdf5::set_attribute(root, "is_dark", run.dark ? 1U : 0U);
-  hdf5::set_attribute(root, "dark_run", raw(run.dark_run));
+  hdf5::set_attribute(root, "dark_run", run_number(run.dark_run));
   hdf5::set_attribute(root, "constants_crc32c", contents.constants_crc);
   hdf5::set_attribute(root, "common_mode", run.subtracts_common_mode() ? 1U : 0U);
   if (run.shape.stages() > 1) {

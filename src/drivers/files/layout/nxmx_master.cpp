@@ -212,7 +212,7 @@ void write_entry(hid_t file, RunId id, const RunSettings& run, std::span<const M
   const Geometry& geometry = run.geometry.value();
   const Handle entry = group(file, "entry", "NXentry");
   text(entry, "definition", "NXmx");
-  text(entry, "title", fmt::format("run {}", raw(id)));
+  text(entry, "title", fmt::format("run {}", run_number(id)));
   text(entry, "start_time", iso_time(run.beat.trigger_of(TrainId{frames.front().first})));
   text(entry, "end_time_estimated",
        iso_time(run.beat.trigger_of(TrainId{frames.back().first} + 1)));

@@ -226,7 +226,7 @@ void write_results(hid_t group, const Run& run, const LedgerRows& rows, Slab sla
     return is_measured(it) ? it.good() - it.result->missing : ModuleSet{};
   });
   measured(
-      "darkRun", [](const TrainResult& it) { return raw(it.dark_run); }, 0U);
+      "darkRun", [](const TrainResult& it) { return run_number(it.dark_run); }, 0U);
   measured("hits", &TrainResult::hits, 0U);
   measured("hitRate", &TrainResult::hit_rate, kUnknown);
   measured("intensity", &TrainResult::intensity, kUnknown);

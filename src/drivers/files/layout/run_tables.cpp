@@ -112,17 +112,17 @@ void write_outcomes(hid_t group, const Run& run, const LedgerRows& rows, Slab sl
     decided.push_back(nanoseconds(row.decided_at));
     frames.push_back(row.frames);
     unverified.push_back(is_unverified(run.settings, row) ? 1 : 0);
-    outcomes.emplace_back(is_track(run.id) ? outcome_in_track(row.saved()) : outcome_name(row));
+    outcomes.emplace_back(run.settings.source ? outcome_in_track(row.saved()) : outcome_name(row));
     qualities.emplace_back(name_of(row.time_quality));
     reasons.emplace_back(explain(row));
   }
   slab.write(group, "trainId", trains);
-  if (!is_track(run.id)) write_missing_modules(group, run, rows, slab, &LedgerRow::good);
+  if (!run.settings.source) write_missing_modules(group, run, rows, slab, &LedgerRow::good);
   slab.write(group, "decidedAt", decided);
-  if (!is_track(run.id)) slab.write(group, "frames", frames);
+  if (!run.settings.source) slab.write(group, "frames", frames);
   slab.write_texts(group, "outcome", outcomes);
   slab.write_texts(group, "reason", reasons);
-  if (is_track(run.id)) return;
+  if (run.settings.source) return;
   slab.write_texts(group, "timeQuality", qualities);
   if (has_unverified_trains(run.settings)) slab.write(group, "unverified", unverified);
 }
@@ -316,6 +316,14 @@ void write_measures(hid_t file, const std::string& path, const Run& run,
 
 }  // namespace
 
+std::string ledger_source_of(std::string_view further) {
+  return further.empty() ? kLedgerSource : fmt::format("HLS_DAQ/LEDGER_OF/{}:output/ledger", further);
+}
+std::string results_source_of(std::string_view further) {
+  return further.empty() ? kResultsSource
+                         : fmt::format("HLS_DAQ/RESULTS_OF/{}:output/results", further);
+}
+
 std::string readings_file_name(RangeKey sequence, Processing processing) {
   return exdf_name(sequence, processing, "DA01");
 }
@@ -352,24 +360,26 @@ fs::path export_readings(const fs::path& folder, const Run& run,
 fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerSpill& ledger,
                        std::uint32_t sequence, TableForm& form,
                        const std::vector<ListedStep>& steps) {
-  std::vector<ExdfSource> sources{{"INSTRUMENT", kLedgerSource}, {"INSTRUMENT", kResultsSource}};
+  const std::string further = is_track(run.id) ? run.settings.detector_name : "";
+  std::vector<ExdfSource> sources{{"INSTRUMENT", ledger_source_of(further)},
+                                  {"INSTRUMENT", results_source_of(further)}};
   if (const auto& source = run.settings.source) {
     sources = {{"INSTRUMENT", fmt::format("HLS_DAQ/LEDGER_OF/{}/ledger", source->name)}};
   }
-  if (!is_track(run.id)) {
+  if (!run.settings.source) {
     ledger.read(run, [&](const LedgerRows& rows, bool) { widen_for_results(form, run, rows); });
   }
   OutOfStepTable out_of_step;
   const auto write_rows = [&](hid_t file, const LedgerRows& rows, Slab slab, bool are_last) {
     const Handle group = create_group(file, "INSTRUMENT/" + sources.front().name);
     write_outcomes(group, run, rows, slab);
-    if (is_track(run.id)) return;
+    if (run.settings.source) return;
     out_of_step.add(rows);
     if (are_last) {
       out_of_step.write(file);
-      write_steps(file, steps);
+      if (!is_track(run.id)) write_steps(file, steps);
     }
-    write_results(create_group(file, std::string("INSTRUMENT/") + kResultsSource), run, rows, slab,
+    write_results(create_group(file, "INSTRUMENT/" + sources.back().name), run, rows, slab,
                   form);
   };
   return write_table(folder / ledger_file_name({run.id, sequence}, run.settings.processing), run,
@@ -377,7 +387,7 @@ fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerSpill
 }
 
 fs::path export_pixel_maps(const fs::path& folder, const RunSettings& settings,
-                           const std::vector<Bytes>& constants) {
+                           const std::vector<Bytes>& constants, RunId owner) {
   const Shape& shape = settings.shape;
   std::vector<float> gain, noise;
   std::vector<std::uint32_t> mask;
@@ -387,9 +397,9 @@ fs::path export_pixel_maps(const fs::path& folder, const RunSettings& settings,
     noise.insert(noise.end(), maps.noise.begin(), maps.noise.end());
     mask.insert(mask.end(), maps.mask.begin(), maps.mask.end());
   }
-  return write_hdf5_file(folder / "calibration" / "pixels.h5", [&](hid_t file) {
+  return write_hdf5_file(folder / constants_folder_name(owner) / "pixels.h5", [&](hid_t file) {
     const std::vector<hsize_t> extent{shape.modules, shape.rows, shape.cols};
-    hdf5::set_attribute(file, "dark_run", raw(settings.dark_run));
+    hdf5::set_attribute(file, "dark_run", run_number(settings.dark_run));
     hdf5::write_shaped(file, "gain", gain, extent);
     hdf5::write_shaped(file, "noise", noise, extent);
     hdf5::write_shaped(file, "mask", mask, extent);

@@ -15,6 +15,9 @@ namespace trainline {
 
 inline constexpr const char* kLedgerSource = "HLS_DAQ/LEDGER/0:output/ledger";
 inline constexpr const char* kResultsSource = "HLS_DAQ/RESULTS/0:output/results";
+// Those two, or for a further detector of this name its own.
+std::string ledger_source_of(std::string_view further);
+std::string results_source_of(std::string_view further);
 
 std::string readings_file_name(RangeKey sequence, Processing processing);  // …-DA01-S00000.h5
 std::string ledger_file_name(RangeKey sequence, Processing processing);    // …-DA02-S00000.h5
@@ -35,6 +38,6 @@ std::filesystem::path export_ledger(const std::filesystem::path& folder, const R
 // Writes folder/calibration/pixels.h5, from each module's constants.
 std::filesystem::path export_pixel_maps(const std::filesystem::path& folder,
                                         const RunSettings& settings,
-                                        const std::vector<Bytes>& constants);
+                                        const std::vector<Bytes>& constants, RunId owner);
 
 }  // namespace trainline

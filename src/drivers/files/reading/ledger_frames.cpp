@@ -36,7 +36,7 @@ std::vector<T> read_line(hid_t file, const char* path) {
 
 fs::path find_table(const ReadingIndex& index, Processing processing, TrainId train) {
   const auto deadline = std::chrono::steady_clock::now() + kTablesPatience;
-  while (const std::optional<Manifest> manifest = read_manifest(index.folder)) {
+  while (const std::optional<Manifest> manifest = read_manifest(index.folder, index.run)) {
     for (const Manifest::Batch* batch : manifest->all(Manifest::Batch::Kind::tables)) {
       if (train < batch->first || train > batch->last || !batch->files) continue;
       for (const FileSum& sum : *batch->files) {
@@ -62,8 +62,9 @@ LedgerFrames read_ledger_frames(const ReadingIndex& index, Processing processing
   const auto lock = hdf5::lock();
   const Handle file = hdf5::open_to_read(path);
   const Handle sources(H5Gopen2(file, "INSTRUMENT", H5P_DEFAULT));
-  const Handle ledger(H5Gopen2(sources, kLedgerSource, H5P_DEFAULT));
-  const Handle results(H5Gopen2(sources, kResultsSource, H5P_DEFAULT));
+  const std::string further = index.manifest ? index.manifest->source_name : "";
+  const Handle ledger(H5Gopen2(sources, ledger_source_of(further).c_str(), H5P_DEFAULT));
+  const Handle results(H5Gopen2(sources, results_source_of(further).c_str(), H5P_DEFAULT));
   const std::vector trains = read_line<std::uint64_t>(ledger, "trainId");
   const std::vector counts = read_line<std::uint32_t>(ledger, "frames");
   LedgerFrames found;

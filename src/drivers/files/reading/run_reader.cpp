@@ -33,7 +33,7 @@ std::vector<Chunk> read_chunks(const fs::path& path, const RecordEntry& record) 
 
 }  // namespace
 
-RunReader::RunReader(const fs::path& folder) : index_(folder) {
+RunReader::RunReader(const fs::path& folder, RunId track) : index_(folder, track) {
   if (index_.manifest) conversion_ = index_.manifest->conversion;
   if (index_.files.empty()) return;
   const auto& [module, file] = *index_.files.back().begin();  // A fetch replaces the oldest first.
@@ -174,13 +174,13 @@ const Calibrator& RunReader::calibrator(unsigned module, const fs::path& file) {
     crc = static_cast<std::uint32_t>(
         hdf5::number_attribute(hdf5::open_to_read(file), "constants_crc32c"));
   }
-  const Shape shape = shape_of_constants(index_.folder);
+  const Shape shape = shape_of_constants(index_.folder, index_.run);
   if (shape.rows != rows_ || shape.cols != cols_ ||
       shape.as_stored(processing_).planes() != planes_) {
     throw std::runtime_error("the constants in " + index_.folder.string() +
                              " are of another detector");
   }
-  const Bytes constants = read_constants(index_.folder, shape, module, crc);
+  const Bytes constants = read_constants(index_.folder, index_.run, shape, module, crc);
   return calibrators_
       .try_emplace(module, shape, module, constants, processing_, conversion_, !checks_thresholds_)
       .first->second;
@@ -260,17 +260,17 @@ void RunReader::read_photons(const Train& train, std::span<float> out, unsigned 
   if (!format_.takes_constants()) {
     throw std::invalid_argument(fmt::format(
         "run {} was recorded without detector.counts_photons, and such pixels cannot be calibrated",
-        raw(index_.run)));
+        run_number(index_.run)));
   }
   if (!has_constants_) {
     throw std::invalid_argument(fmt::format(
-        "run {} was recorded without constants, so it cannot be calibrated", raw(index_.run)));
+        "run {} was recorded without constants, so it cannot be calibrated", run_number(index_.run)));
   }
   if (gains_misfit_) {
     throw std::invalid_argument(fmt::format(
         "run {} began with no gains, or those of another wavelength, so it cannot be calibrated; "
         "`fetch --as photons` says what is missing",
-        raw(index_.run)));
+        run_number(index_.run)));
   }
   const std::vector<const Calibrator*> calibrators = calibrators_of(train);
   read(train, out, threads,

@@ -20,7 +20,8 @@ namespace trainline {
 // It throws std::invalid_argument for what the folder does not hold, and otherwise runtime_error.
 class RunReader {
  public:
-  explicit RunReader(const std::filesystem::path& folder);
+  // With a track, it reads that further detector's.
+  explicit RunReader(const std::filesystem::path& folder, RunId track = {});
 
   [[nodiscard]] const ReadingIndex& index() const { return index_; }
   [[nodiscard]] Processing processing() const { return processing_; }

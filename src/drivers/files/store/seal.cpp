@@ -146,7 +146,7 @@ std::vector<TrainId> Seal::trains_with_frames() const {
 
 std::string Seal::visible_name() const {
   const FileContents file = described();
-  return trainline::visible_name(key, processing.value(), file.settings.detector_name,
+  return trainline::visible_name(key, processing.value(), file.settings.detector_in_names(),
                                  file.segment);
 }
 

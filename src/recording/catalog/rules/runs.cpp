@@ -5,6 +5,7 @@
 
 #include "catalog/catalog.h"
 #include "catalog/dark_runs.h"
+#include "catalog/required.h"
 #include "catalog/tracks.h"
 
 namespace trainline {
@@ -90,6 +91,8 @@ bool Catalog::execute(const StartRun& command) {
     take_tunings(state_.runs[track_id(run.id, index)] = make_track(run, index, detector));
     ++index;
   }
+  run.settings.required = std::ranges::any_of(
+      track_ids(run), [this](RunId id) { return state_.runs.at(id).settings.required; });
   return true;
 }
 
@@ -140,6 +143,7 @@ bool Catalog::execute(const StopRun& command) {
   for (const RunId id : track_ids(*run)) {
     lower_end(state_.runs.at(id), run->last.value(), command.cause);
   }
+  if (run->settings.required) compare_with_required(state_.runs.at(main_of(run->id)), state_.runs);
   return true;
 }
 

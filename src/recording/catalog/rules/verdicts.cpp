@@ -8,6 +8,7 @@
 #include "catalog/ledger_row.h"
 #include "catalog/margin.h"
 #include "catalog/phase_sums.h"
+#include "catalog/required.h"
 #include "catalog/run_sums.h"
 #include "catalog/trigger_time.h"
 
@@ -92,6 +93,10 @@ bool Catalog::execute(Decide& command) {
     count(run->phases, waits, trains);
   }
   close_what_is_decided(*run, first);
+  if (run->settings.required) {
+    note_flaws(*run, verdict);
+    compare_with_required(state_.runs.at(main_of(run->id)), state_.runs);
+  }
   return true;
 }
 

@@ -29,9 +29,9 @@ constexpr std::uint64_t kMostTrains = 1'000'000'000;
 
 std::optional<Objection> lack_of_room(const Config& config, const Catalog& catalog,
                                       const HallView& view, const RunSettings& settings,
-                                      const StartRequest& request) {
+                                      const StartRequest& request, std::span<const RunSettings> further) {
   const std::optional<RoomForecast> room =
-      forecast_room(config, catalog, view, settings, nullptr, request.sources);
+      forecast_room(config, catalog, view, settings, nullptr, request.sources, further);
   const std::uint64_t for_now = std::max<std::uint64_t>(3, kOpenEndedRoom / settings.beat.period);
   std::uint64_t needed = request.trains.value_or(for_now);
   for (const Run* ahead : run_queue(catalog, view.hall_time())) {
@@ -63,7 +63,7 @@ std::optional<Objection> lack_of_copies(const Catalog& catalog, const RunSetting
   return Objection{Objection::Kind::passing,
                    fmt::format("the constants of dark run {} have too few copies to survive {} "
                                "yet; try again, or take a new dark run",
-                               raw(dark->id), floor.text())};
+                               run_number(dark->id), floor.text())};
 }
 
 // The catalog knows which nodes are drained, but may lag behind the files for a moment.
@@ -78,7 +78,10 @@ std::optional<Objection> misfit_of_sources(const Config& config, const Catalog& 
   if (std::string flaw = flaw_of(request.sources, config.detector.name); !flaw.empty()) {
     return Objection{final, std::move(flaw)};
   }
-  if (!request.sources.empty() && catalog.next_run() > kLastRunWithTracks) {
+  if (request.sources.size() + request.detectors.size() > kMostTracks) {
+    return Objection{final, fmt::format("a run has at most {} sources", kMostTracks)};
+  }
+  if (request.sources.size() + request.detectors.size() != 0 && catalog.next_run() > kLastRunWithTracks) {
     return Objection{final, fmt::format("runs after number {} cannot have [[sources]]",
                                         raw(kLastRunWithTracks))};
   }
@@ -119,7 +122,7 @@ std::optional<Objection> wait_for_triggers(const Catalog& catalog, const HallVie
                    fmt::format("run {} still has triggers to come; {}", raw(other.id), advice)};
 }
 
-std::optional<Objection> overload_of(const Catalog& catalog, const HallView& view) {
+std::optional<Objection> overload_of(const Config& config, const Catalog& catalog, const HallView& view) {
   using enum Objection::Kind;
   const auto most_report = [&](Role role, bool Report::*flag) {
     const std::vector<NodeId> nodes = view.up(role);
@@ -134,9 +137,48 @@ std::optional<Objection> overload_of(const Catalog& catalog, const HallView& vie
   ConstantsReach constants(catalog, view);
   const auto may_fill_them = [&](RunId id) { return !constants.shortfall(*catalog.find(id)); };
   if (most_report(Role::builder, &Report::stalled) &&
-      std::ranges::any_of(catalog.open_runs(), may_fill_them)) {
+      std::ranges::any_of(catalog.open_runs(config.detector.shape.detector), may_fill_them)) {
     return Objection{passing, "the hall is overloaded: builders still hold the last run's trains"};
   }
+  return std::nullopt;
+}
+
+std::optional<Objection> misfit_of_shape(const Config& config, const RunSettings& settings,
+                                         const StartRequest& request) {
+  using enum Objection::Kind;
+  if (settings.dark_stage >= settings.shape.stages() ||
+      (settings.geometry && settings.geometry->modules.size() != settings.shape.modules)) {
+    return Objection{final,
+                     "the hall was started with another [detector] than this configuration has"};
+  }
+  return misfit_of_detector(config.detector, request);
+}
+
+std::optional<Objection> lack_of_geometry(const Catalog& catalog, const RunSettings& settings) {
+  using enum Objection::Kind;
+  if (settings.keep == Keep::spots && catalog.newest_tuning(settings.shape.detector).spots.needs_geometry() &&
+      !(settings.geometry && places_rings(*settings.geometry))) {
+    return Objection{for_now,
+                     "the search for spots is limited by resolution, which needs a [geometry] with "
+                     "its orientation and pixel size; state those, or run `trainline tune "
+                     "--spot-d-min 0 --spot-d-max 0 --no-ice-rings`"};
+  }
+  return std::nullopt;
+}
+
+std::optional<Objection> lack_of_calibration(const Config& config, const Catalog& catalog,
+                                             const HallView& view, const RunSettings& settings,
+                                             const StartRequest& request) {
+  if (auto objection = lack_of_constants(config, catalog, view, settings, request))
+    return objection;
+  if (auto objection = loss_of_constants(catalog, view, settings)) return objection;
+  return lack_of_copies(catalog, settings);
+}
+
+std::optional<Objection> lack_of_nodes(const HallView& view) {
+  using enum Objection::Kind;
+  if (view.up(Role::frontend).empty()) return Objection{passing, "no front-end is up"};
+  if (view.up(Role::builder).empty()) return Objection{passing, "no builder is up"};
   return std::nullopt;
 }
 
@@ -171,7 +213,7 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
                        .labels = request.labels,
                        .protection = protection_for_new_runs(config, catalog)};
   settings.audited_per_million = request.audited_per_million;
-  settings.tracks = static_cast<std::uint8_t>(request.sources.size());
+  settings.tracks = static_cast<std::uint8_t>(request.sources.size() + request.detectors.size());
   if (config.hall.block_trains > 1 && request.dark) {
     settings.trains_per_file = std::min(settings.trains_per_file, kMostTrainsPerFile);
   } else if (config.hall.block_trains > 1) {
@@ -197,19 +239,14 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
 
 std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
                                    const HallView& view, const RunSettings& settings,
-                                   const StartRequest& request) {
+                                   const StartRequest& request, std::span<const RunSettings> further) {
   using enum Objection::Kind;
   const std::optional<std::uint64_t> trains = request.trains;
   if (trains && (*trains == 0 || *trains > kMostTrains)) {
     return Objection{final, fmt::format("a run has from 1 to {} trains", kMostTrains)};
   }
   if (const auto fault = fault_in(settings.labels)) return Objection{final, *fault};
-  if (settings.dark_stage >= settings.shape.stages() ||
-      (settings.geometry && settings.geometry->modules.size() != settings.shape.modules)) {
-    return Objection{final,
-                     "the hall was started with another [detector] than this configuration has"};
-  }
-  if (auto objection = misfit_of_detector(config.detector, request)) return objection;
+  if (auto objection = misfit_of_shape(config, settings, request)) return objection;
   if (auto step = clocks_stepped_back(catalog, view)) return Objection{for_now, std::move(*step)};
   const Beam beam(config, view);
   if (std::string cause = beam.hindrance(); !cause.empty()) {
@@ -225,13 +262,7 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
                      "the hall has a [geometry], and this configuration has none; if it is being "
                      "saved, try again, and otherwise run `trainline reload`"};
   }
-  if (settings.keep == Keep::spots && catalog.newest_tuning().spots.needs_geometry() &&
-      !(settings.geometry && places_rings(*settings.geometry))) {
-    return Objection{for_now,
-                     "the search for spots is limited by resolution, which needs a [geometry] with "
-                     "its orientation and pixel size; state those, or run `trainline tune "
-                     "--spot-d-min 0 --spot-d-max 0 --no-ice-rings`"};
-  }
+  if (auto objection = lack_of_geometry(catalog, settings)) return objection;
   if (request.recorded_devices != 0 &&
       request.recorded_devices != recording_fingerprint(config.devices)) {
     return Objection{for_now,
@@ -242,8 +273,8 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
   if (auto objection = misfit_of_pulses(config, catalog, view, settings, request.pulses)) {
     return objection;
   }
-  if (auto objection = lack_of_room(config, catalog, view, settings, request)) return objection;
-  std::optional<Objection> overload = overload_of(catalog, view);
+  if (auto objection = lack_of_room(config, catalog, view, settings, request, further)) return objection;
+  std::optional<Objection> overload = overload_of(config, catalog, view);
   if (const StorageSet working = view.working_storage(); !meets_floor(settings, working)) {
     // Either may be the cause of the other.
     return Objection{passing, fmt::format("{} of {} storage nodes are working, and {} needs {}{}",
@@ -252,13 +283,28 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
                                           fewest_domains_text(settings.protection.floor),
                                           overload ? "; " + overload->cause : "")};
   }
-  if (auto objection = lack_of_constants(config, catalog, view, settings, request))
-    return objection;
-  if (auto objection = loss_of_constants(catalog, view, settings)) return objection;
-  if (auto objection = lack_of_copies(catalog, settings)) return objection;
-  if (view.up(Role::frontend).empty()) return Objection{passing, "no front-end is up"};
-  if (view.up(Role::builder).empty()) return Objection{passing, "no builder is up"};
+  if (auto objection = lack_of_calibration(config, catalog, view, settings, request)) return objection;
+  if (auto objection = lack_of_nodes(view)) return objection;
   if (overload) return overload;
+  return wait_for_loading(view, settings.dark_run);
+}
+
+std::optional<Objection> object_to_further(const Config& config, const Catalog& catalog,
+                                           const HallView& view, const RunSettings& settings,
+                                           const StartRequest& request) {
+  if (auto objection = misfit_of_shape(config, settings, request)) return objection;
+  if (auto objection = lack_of_geometry(catalog, settings)) return objection;
+  if (auto objection = lack_of_calibration(config, catalog, view, settings, request)) return objection;
+  if (settings.required) {
+    if (auto objection = lack_of_nodes(view)) return objection;
+    if (auto objection = overload_of(config, catalog, view)) return objection;
+  }
+  if (const Beam beam(config, view); settings.required || !beam.is_off()) {
+    if (std::string cause = beam.hindrance(); !cause.empty()) {
+      return Objection{Objection::Kind::passing, std::move(cause)};
+    }
+    if (auto objection = misfit_of_pulses(config, catalog, view, settings, {})) return objection;
+  }
   return wait_for_loading(view, settings.dark_run);
 }
 
@@ -276,7 +322,7 @@ std::optional<Objection> wait_for_loading(const HallView& view, RunId dark_run) 
     const bool are_most = loading * 2 > up.size();
     found = {are_most ? Objection::Kind::passing : Objection::Kind::advisory,
              fmt::format("{} {} have not loaded the constants of dark run {}", loading,
-                         builds ? "builders" : "front-ends", raw(dark_run))};
+                         builds ? "builders" : "front-ends", run_number(dark_run))};
     if (are_most) break;
   }
   return found;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 
 #include "catalog/catalog.h"
@@ -31,7 +32,13 @@ RunSettings settings_for(const Config& config, const Catalog& catalog, const Sta
 // Why the hall should not start this run now.
 std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
                                    const HallView& view, const RunSettings& settings,
-                                   const StartRequest& request);
+                                   const StartRequest& request,
+ std::span<const RunSettings> further = {});
+// The same for a further detector, with its view of the hall and what is asked of it. One that is
+// not required may be down, silent or overloaded.
+std::optional<Objection> object_to_further(const Config& config, const Catalog& catalog,
+                                           const HallView& view, const RunSettings& settings,
+                                           const StartRequest& request);
 
 // Some front-ends or builders that are up do not yet have this dark run as the one in use, with the
 // constants that they need. It is advisory if most of each kind do.

@@ -41,7 +41,7 @@ std::string why_photons_are_lost(const Config& config, const HallView& view,
     return fmt::format(
         "dark run {} has no frames of module {}, so its photons cannot be counted; take a new dark "
         "run",
-        raw(dark.id), frontend.index);
+        run_number(dark.id), frontend.index);
   }
   return {};
 }
@@ -125,7 +125,7 @@ std::optional<Objection> lack_of_constants(const Config& config, const Catalog& 
                      fmt::format("the constants of dark run {0} are not ready; see `trainline run "
                                  "wait {0}`. To go on without them, choose an earlier dark run "
                                  "with `trainline constants use`, or use --processing raw",
-                                 raw(dark->id))};
+                                 run_number(dark->id))};
   }
   std::optional<Objection> unstated = lack_of_statements(config, catalog, view, settings);
   std::optional<Objection> misfit = misfit_of_constants(config, catalog, view, settings);

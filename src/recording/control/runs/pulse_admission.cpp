@@ -51,7 +51,7 @@ std::optional<Objection> lack_of_cells(const Config& config, const Catalog& cata
       return Objection{kind_of_misfit(config.detector),
                        fmt::format("dark run {} has no offsets of cell {}; take one with "
                                    "that cell among its frames",
-                                   raw(dark->id), pulse.cell)};
+                                   run_number(dark->id), pulse.cell)};
     }
   }
   return std::nullopt;

@@ -5,12 +5,9 @@
 #include "catalog/dark_runs.h"
 #include "catalog/run_queue.h"
 #include "catalog/trigger_time.h"
-#include "control/runs/admission.h"
-#include "control/runs/armed_runs.h"
 #include "control/runs/beam.h"
-#include "control/runs/constants_admission.h"
-#include "control/runs/pulse_admission.h"
 #include "control/runs/readings_size.h"
+#include "control/runs/run_plan.h"
 
 namespace trainline {
 namespace {
@@ -50,10 +47,10 @@ bool is_newly_cut_off(const HallView& view) {
   return has_heard_one;
 }
 
-bool is_measured(const Catalog& catalog, std::optional<TrainId> train, WallTime now) {
-  return std::ranges::any_of(catalog.open_runs(), [&](RunId id) {
+bool is_measured(const Catalog& catalog, const TuningRequest& request, WallTime now) {
+  return std::ranges::any_of(catalog.open_runs(request.detector), [&](RunId id) {
     const Run& run = *catalog.find(id);
-    return !run.settings.dark && (!run.last || train.value_or(newest_train(run, now)) <= *run.last);
+    return !run.settings.dark && (!run.last || request.from.value_or(newest_train(run, now)) <= *run.last);
   });
 }
 
@@ -69,10 +66,12 @@ bool RunDesk::on_message(NodeId from, const Message& message) {
     on_tick();
   } else if (const auto* ask = std::get_if<ConstantsRequest>(&message)) {
     // A dark run that is not in use is loaded by nobody.
-    const Run* in_use = dark_in_use(keeper_.catalog(), config_.detector.shape);
     const Run* asked = keeper_.catalog().find(ask->dark_run);
+    const DetectorView* its = asked == nullptr ? nullptr : views_.find(asked->settings.shape.detector);
     const std::optional<Objection> loading =
-        in_use == asked ? wait_for_loading(view_, ask->dark_run) : std::nullopt;
+        its != nullptr && dark_in_use(keeper_.catalog(), its->config.detector.shape) == asked
+            ? wait_for_loading(its->view, ask->dark_run)
+            : std::nullopt;
     // "Unknown" says that enough have them for a run, and that the rest may never get them.
     Result result = loading ? Result::unknown : Result::done;
     if (asked == nullptr || !asked->finished() ||
@@ -82,8 +81,10 @@ bool RunDesk::on_message(NodeId from, const Message& message) {
     host_.send(from, Reply{ask->request, result, ask->dark_run, {}});
   } else if (const auto* tuning = std::get_if<TuningRequest>(&message)) {
     const bool has_no_run = keeper_.catalog().changes() >= tuning->changes &&
-                            !is_measured(keeper_.catalog(), tuning->from, view_.hall_time());
-    const bool is_safe = has_no_run || builders_know(config_, view_, tuning->changes);
+                            !is_measured(keeper_.catalog(), *tuning, view_.hall_time());
+    const DetectorView* its = views_.find(tuning->detector);
+    const bool is_safe =
+        has_no_run || (its != nullptr && builders_know(its->config, its->view, tuning->changes));
     host_.send(from, Reply{tuning->request, is_safe ? Result::done : Result::refused, {}, {}});
   } else {
     return false;
@@ -162,28 +163,24 @@ std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
   }
   const StartRequest& start = request.start.value();
   const bool waited = host_.now() - request.received > kWaitFor;
-  RunSettings settings = settings_for(config_, catalog, start);
-  Beam(config_, view_).describe(settings);
-  settings.pulses = pulses_for(catalog, view_, settings, start.pulses);
-  if (!start.processing && !why_offsets_misfit(catalog, view_, settings).empty()) {
-    settings.processing = Processing::raw;  // It keeps its constants, so photons can be counted.
-  }
-  make_room_for(settings.frames() * FrameResults::kMostBytesPerFrame, settings);
+  RunPlan plan(views_, catalog, start);
+  RunSettings& settings = plan.settings();
   make_room_for(start.sources, settings);
   if (devices_ != nullptr) {
     devices_->advance(view_.hall_time());
     make_room_for(devices_->bytes_per_train(), settings);
   }
   const std::optional<Objection> objection =
-      keeper_.writable() ? object_to(config_, catalog, view_, settings, start)
+      keeper_.writable() ? plan.objection()
                          : Objection{Objection::Kind::passing, kNoQuorum};
-
-  if (objection && !(objection->kind == Objection::Kind::advisory && waited)) {
-    const bool may_pass = objection->kind >= Objection::Kind::passing && !waited;
+  const auto heed = [&](const Objection& it) -> std::optional<Reply> {
+    const bool may_pass = it.kind >= Objection::Kind::passing && !waited;
     if (may_pass || !request.in_doubt.empty()) return std::nullopt;
-    const bool is_final = objection->kind == Objection::Kind::final;
-    return Reply{id, is_final ? Result::bad_request : Result::refused, {}, objection->cause};
-  }
+    const bool is_final = it.kind == Objection::Kind::final;
+    return Reply{id, is_final ? Result::bad_request : Result::refused, {}, it.cause};
+  };
+
+  if (objection && !(objection->kind == Objection::Kind::advisory && waited)) return heed(*objection);
   if (!newest_archived_ && host_.now() - request.received < kWaitForArchive) return std::nullopt;
   // The front-ends' buffers make up for a part of the time that word of the run takes.
   const std::optional<Duration> delay = time_to_reach_frontends(id, request);
@@ -193,11 +190,11 @@ std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
   const Run* ahead = start.may_queue ? catalog.triggering_at(view_.hall_time()) : nullptr;
   const bool is_queued = ahead != nullptr && ahead->last && *ahead->last + ahead->step() >= first;
   if (is_queued) first = *ahead->last + ahead->step();
-  if (settings.is_armed()) first = arm(settings, catalog, start.first_train, view_.hall_time());
+  if (const auto misfit = plan.begin(first, view_.hall_time() + lead)) return heed(*misfit);
   std::optional<TrainId> last;
   if (start.trains) last = first + (*start.trains - 1) * settings.beat.step;
   propose(request, {StartRun{id, settings, first, last, tuning_horizon(settings.beat, first), true,
-                             newest_archived_.value_or(RunId{}), start.sources, is_queued}});
+                             newest_archived_.value_or(RunId{}), start.sources, is_queued, plan.further()}});
   return std::nullopt;
 }
 

@@ -4,7 +4,7 @@
 #include <set>
 #include <vector>
 
-#include "control/hall_view.h"
+#include "control/hall_views.h"
 #include "control/log/catalog_keeper.h"
 #include "control/runs/reading_source.h"
 
@@ -14,9 +14,9 @@ namespace trainline {
 // races. "Refused" means that nothing of this node's can still commit; otherwise it is "unknown".
 class RunDesk {
  public:
-  RunDesk(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper,
+  RunDesk(Host& host, const Config& config, const HallViews& views, CatalogKeeper& keeper,
           ReadingSource* devices)
-      : host_(host), config_(config), view_(view), keeper_(keeper), devices_(devices) {}
+      : host_(host), config_(config), views_(views), keeper_(keeper), devices_(devices) {}
 
   // True if the message was for the desk.
   bool on_message(NodeId from, const Message& message);
@@ -53,7 +53,8 @@ class RunDesk {
 
   Host& host_;
   const Config& config_;
-  const HallView& view_;
+  const HallViews& views_;
+  const HallView& view_ = views_.main();
   CatalogKeeper& keeper_;
   ReadingSource* devices_;  // Null if none can be recorded.
   std::map<std::uint64_t, Request> requests_;

@@ -74,7 +74,7 @@ std::string remedy_for(const Catalog& catalog, const RunSettings& settings) {
         later.settings.shape == settings.shape) {
       passed_over =
           fmt::format("dark run {0} has not taken over (`trainline run show {0}` says why), so ",
-                      raw(later.id));
+                      run_number(later.id));
     }
   }
   return passed_over + "take a new dark run, or use --processing raw";
@@ -102,18 +102,18 @@ std::optional<Objection> loss_of_constants(const Catalog& catalog, const HallVie
     if (finding == Finding::awaited) {
       return Objection{Objection::Kind::passing,
                        fmt::format("storage has yet to check dark run {}'s constants; try again",
-                                   raw(dark->id))};
+                                   run_number(dark->id))};
     }
     return Objection{destroyed.empty() ? Objection::Kind::passing : Objection::Kind::for_now,
                      fmt::format("storage no longer has dark run {}'s constants for module {}; {}",
-                                 raw(dark->id), module, remedy_for(catalog, settings))};
+                                 run_number(dark->id), module, remedy_for(catalog, settings))};
   }
   if (settings.dark || !are_out_of_reach(catalog, *dark, view)) return std::nullopt;
   return Objection{
       Objection::Kind::passing,
       fmt::format("some of dark run {}'s constants are only on storage nodes that do "
                   "not answer or came back empty; start those with their own folders, or {}",
-                  raw(dark->id), remedy_for(catalog, settings))};
+                  run_number(dark->id), remedy_for(catalog, settings))};
 }
 
 void ConstantsWatch::on_tick(bool coordinates) {
