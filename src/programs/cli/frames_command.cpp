@@ -71,6 +71,7 @@ const Registration kFrames([](Commands& commands) {
                    [options](const Invocation& in) {
                      return (in.json ? print_hits : write_pixels)(in.config().detector, *options);
                    });
+  commands.for_any_detector(command);
   command.add_option("--module", options->module, "The module (default 0)")->transform(decimal());
   command.add_option("--first-train", options->first_train, "The first train's ID")
       ->transform(decimal())

@@ -169,8 +169,7 @@ def test_arrays_that_do_not_fit_are_refused(rig):
 @pytest.mark.parametrize(
     ("right", "wrong", "words"),
     [
-        ("required = false", "required = true", "cannot yet"),
-        ('source = "program"', 'source = "udp"', "further detector"),
+        ('source = "program"', 'source = "udp"', "must have 1 to 64 letters"),
         ("required = false", "modules = 2", "unknown key"),
         (":daqOutput", "", "DEVICE:CHANNEL"),
         (CAMERA, XGM, "twice"),

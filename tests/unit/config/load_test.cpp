@@ -217,6 +217,43 @@ TEST_F(Load, FastModulesWithOnlyACounterMustStateHowSharpTheirArrivalsAre) {
   }
 }
 
+TEST_F(Load, AFurtherDetectorHasNodesAndAViewOfItsOwn) {
+  const Config config = load(R"(
+      hall.builders = 394
+      hosts = {frontend-1000-1001 = "127.0.0.2", frontend-0 = "127.0.0.3"}
+      sources = [{name = "A", source = "synthetic", modules = 2, train_rate_hz = 2.5},
+                 {name = "B", source = "synthetic", modules = 1, builders = 1}])");
+  std::set<unsigned> ports;
+  for (const NodeId node : config.nodes()) {
+    for (const unsigned port : ports_of(config, node)) EXPECT_TRUE(ports.insert(port).second);
+  }
+  EXPECT_LT(*ports.rbegin(), 9400);
+  EXPECT_TRUE(config.has(builder_node(2000)));
+  EXPECT_FALSE(config.has(builder_node(2001)));
+
+  const Config view = config.view_of(1);
+  EXPECT_EQ(view.detector.beat, (Beat{400ms, {}, 4}));
+  EXPECT_EQ(view.nodes().size(), 2 + 2 + 8 + 3);
+  EXPECT_EQ(address_of(view, frontend_node(0)).host, "127.0.0.2");
+  EXPECT_EQ(view.node_dir(builder_node(1)), folder_ / "data/builder-1001");
+  EXPECT_EQ(config.view_of(2).detector.beat, config.detector.beat);
+}
+
+TEST_F(Load, FurtherDetectorsMustNotClash) {
+  const std::string first = "[[sources]]\nname = 'A'\nsource = 'udp'\n";
+  for (const auto& [text, cause] : std::map<std::string, std::string>{
+           {"[[sources]]\nsource = 'replay'", "must be given"},
+           {first + first, "told apart"},
+           {first + "train_rate_hz = 3", "such as 3.33333"},
+           {first + "train_rate_hz = 20", "such as 10"},
+           {first + "processing.gain_file = 'a.h5'", "constants import"},
+           {"detector.source = 'udp'\n" + first, "both listen on UDP port 50004"},
+           {"hall.builders = 383\n" + first, "ports for 400"},
+           {"hosts.builder-1002 = 'a'\n" + first, "counted from 1000"}}) {
+    EXPECT_THAT(refusal(text), HasSubstr(cause));
+  }
+}
+
 TEST_F(Load, ASmallHallMayGoWithoutRedundancy) {
   EXPECT_EQ(load("hall = {storage = 1, control = 1, redundancy = false}").hall.storage, 1);
 }
