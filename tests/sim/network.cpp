@@ -36,7 +36,9 @@ void Network::add(Machine& machine) {
   machines_.push_back(&machine);
   routes_.resize(machines_.size());
   for (std::vector<Route>& row : routes_) row.resize(machines_.size());
-  by_role_[raw(machine.id.role)].push_back(&machine);
+  std::vector<Machine*>& of_role = by_role_[raw(machine.id.role)];
+  of_role.resize(std::max<std::size_t>(of_role.size(), machine.id.index + 1));
+  of_role[machine.id.index] = &machine;
 }
 
 Machine* Network::find(NodeId node) const {

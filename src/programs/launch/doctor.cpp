@@ -366,7 +366,7 @@ class Doctor {
     if (buffers > has) {
       note(problem, text,
            fmt::format("Spread the front-ends over more machines, or lower detector.{}.",
-                       detector.buffer_bytes ? "buffer_gb" : "buffer_s"));
+                       config_.detector.buffer_bytes ? "buffer_gb" : "buffer_s"));
     } else if (most > has) {
       note(warning, text, "Lower hall.builder_memory_gb and hall.storage_memory_gb.");
     }
