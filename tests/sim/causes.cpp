@@ -228,8 +228,8 @@ void Causes::look() {
   }
   for (const NodeId node : records_ | std::views::keys) look_at(node);
   for (const auto& [a, b] : hall_.network.cuts()) {
- if (detector_of(a) == 0 && detector_of(b) == 0) note_cut(a, b);
-}
+    if (detector_of(a) == 0 && detector_of(b) == 0) note_cut(a, b);
+  }
 }
 
 void Causes::begin() {

@@ -87,8 +87,8 @@ void Checker::on_start(const Run& run) {
 
 TrainKey Checker::key_of(RunId run, const Verdict& verdict) const {
   const Run* known = catalog_.find(run);
-  return {run,
-          verdict.train + verdict.live().at(0).offset * (known == nullptr ? config_.detector.beat.step : known->step())};
+  return {run, verdict.train + verdict.live().at(0).offset *
+                                   (known == nullptr ? config_.detector.beat.step : known->step())};
 }
 
 // No cell has more verdicts than trains.

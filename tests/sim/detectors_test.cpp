@@ -176,6 +176,7 @@ class DetectorWithIds : public Detectors {
     DetectorConfig& second = plan.config.further.front().detector;
     second.source = DetectorConfig::Source::udp;
     second.shape = {.modules = 2, .frames = 1, .rows = 4, .cols = 8, .detector = kSecond};
+    second.beat = plan.config.detector.beat;
     detector = std::make_shared<Jungfrau>(world, second, Jungfrau::Options{});
     detector->next_id = raw(second.beat.train_at(world.wall())) + ahead;
     plan.source_for = [own = detector](Process& frontend) {
@@ -199,12 +200,12 @@ TEST_P(DetectorWithIds, IsNotWaitedForOnceItFallsSilent) {
   finish(both);
   EXPECT_LT(world.now() - silenced, 15s);
   EXPECT_EQ(both.run.tally.complete, 40);
-  EXPECT_EQ(both.track.tally.total(), 20);
-  EXPECT_GT(both.track.tally.lost, 10);
+  EXPECT_EQ(both.track.tally.total(), 40);
+  EXPECT_GT(both.track.tally.lost, 30);
 
   const Both next = start_both(hall, {.trains = 10});
   finish(next);
-  EXPECT_EQ(next.track.tally.lost, 5);
+  EXPECT_EQ(next.track.tally.lost, 10);
 }
 
 TEST_P(DetectorWithIds, IsRefusedIfItsIdsAreOthers) {
@@ -222,7 +223,7 @@ TEST_P(DetectorWithIds, EndsAloneIfItsIdsGoBack) {
   finish(both);
   EXPECT_EQ(both.track.end_cause, EndCause::ids_jumped);
   EXPECT_EQ(both.run.tally.complete, 100);
-  EXPECT_EQ(both.run.lacking_required, 50 - both.track.tally.complete);
+  EXPECT_EQ(both.run.lacking_required, 100 - both.track.tally.complete);
 }
 
 TEST_P(Detectors, OneThatNumbersItsImagesBeginsTheRunAtItsFirstTrain) {

@@ -72,7 +72,8 @@ Hall::Hall(World& world, Plan chosen)
   };
   network.on_sent = [this, judge](NodeId from, NodeId to, const Message& message, bool dropped) {
     judge->on_sent(from, message);
-    if (detector_of(from) == 0 && detector_of(to) == 0) causes_.on_message(from, to, message, dropped);
+    if (detector_of(from) == 0 && detector_of(to) == 0)
+      causes_.on_message(from, to, message, dropped);
     checker.saved.on_sent(from, to, message);
     if (const auto* propose = std::get_if<Propose>(&message)) checker.on_proposed(*propose);
   };
@@ -119,11 +120,13 @@ std::unique_ptr<Node> Hall::make_node(Process& process) {
     case Role::frontend:
       return make_for_its_detector(process, config, [&](Host& host, const Config& view) {
         std::unique_ptr<Source> source = plan.source_for ? plan.source_for(process) : nullptr;
-        Module& module = view.detector_number == 0 ? modules[index] : further_modules_.at(process.self());
+        Module& module =
+            view.detector_number == 0 ? modules[index] : further_modules_.at(process.self());
         if (!source) source = std::make_unique<ClockedSource>(process, view.detector, module);
-        return std::make_unique<Frontend>(
-            host, view,
-            Feed{std::move(source), [&process](Action task) { process.after({}, std::move(task)); }});
+        return std::make_unique<Frontend>(host, view,
+                                          Feed{std::move(source), [&process](Action task) {
+                                                 process.after({}, std::move(task));
+                                               }});
       });
     case Role::builder:
       return make_for_its_detector(process, config, [&](Host& host, const Config& view) {

@@ -25,7 +25,8 @@ class PacketSource final : public Source {
         process_(process),
         detector_(detector),
         sent_(sent),
-        sorter_(detector, within_detector(process.self()).index, [this](const auto& train) { deliver(train); }) {}
+        sorter_(detector, within_detector(process.self()).index,
+                [this](const auto& train) { deliver(train); }) {}
 
   void start(Intake& intake, const Demand& demand) override {
     intake_ = &intake;

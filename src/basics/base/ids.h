@@ -93,7 +93,8 @@ constexpr NodeId within_detector(NodeId node) {
   return {node.role, node.index - detector_of(node) * kNodesPerDetector};
 }
 constexpr NodeId within_hall(NodeId node, unsigned detector) {
-  return {node.role, node.index + (serves_one_detector(node.role) ? detector * kNodesPerDetector : 0)};
+  return {node.role,
+          node.index + (serves_one_detector(node.role) ? detector * kNodesPerDetector : 0)};
 }
 
 std::string_view role_name(Role role);  // "frontend", "device-server"

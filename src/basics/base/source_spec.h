@@ -46,7 +46,7 @@ struct SourceSpec {
   // It is due for the trains whose ID, divided by `step`, leaves `offset`.
   std::uint32_t step = 1;
   std::uint32_t offset = 0;
-  Duration late = 2s;  // How long after the trigger its data may be handed in.
+  Duration late = 2s;     // How long after the trigger its data may be handed in.
   bool required = false;  // A train that lacks it is partial.
 
   // Of a train in which each array has one row.

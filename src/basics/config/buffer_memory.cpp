@@ -51,7 +51,8 @@ std::uint64_t affordable_buffer(const Config& config, NodeId frontend, std::uint
 Config with_buffer_for(Config config, NodeId self) {
   if (self.role == Role::frontend) {
     const unsigned number = detector_of(self);
-    (number == 0 ? config.detector : config.further.at(number - 1).detector).affordable_bytes = affordable_buffer(config, self, usable_memory());
+    (number == 0 ? config.detector : config.further.at(number - 1).detector).affordable_bytes =
+        affordable_buffer(config, self, usable_memory());
   }
   return config;
 }

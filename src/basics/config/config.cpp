@@ -127,8 +127,6 @@ Config Config::view_of(unsigned number) const {
   return view;
 }
 
-std::filesystem::path Config::node_dir(NodeId node) const {
-  return hall.data_dir / name_of(node);
-}
+std::filesystem::path Config::node_dir(NodeId node) const { return hall.data_dir / name_of(node); }
 
 }  // namespace trainline

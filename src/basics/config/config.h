@@ -88,7 +88,8 @@ struct Config {
   [[nodiscard]] const DetectorConfig& detector_numbered(unsigned number) const {
     return number == 0 ? detector : further.at(number - 1).detector;
   }
-  // The hall as if it had only this detector, whose nodes are numbered from 0. It has no ports for those.
+  // The hall as if it had only this detector, whose nodes are numbered from 0. It has no ports for
+  // those.
   [[nodiscard]] Config view_of(unsigned number) const;
   // Likewise for the detector of a run. If the hall no longer has it, it has no geometry.
   [[nodiscard]] Config view_for(DetectorId id) const;

@@ -154,7 +154,8 @@ void read_dectris(Section& section, DetectorConfig& detector) {
   if (detector.beat.step != 1) section.fail("train_id_step", "must be 1 for a DECTRIS detector");
 }
 
-// All detectors count the same IDs, so a further one's rate and its step each follow from the other.
+// All detectors count the same IDs, so a further one's rate and its step each follow from the
+// other.
 void follow_ids_of(const Beat& main, Section& section, std::optional<double> rate, Beat& beat) {
   constexpr double kRounding = 1e-3;
   const double ids_per_s = main.step / to_seconds(main.period);

@@ -32,9 +32,9 @@ void check_udp_ports(const Section& root, const Config& config) {
                             udp.port_of(within_detector(node).index, half));
       const unsigned taker = takers.try_emplace(place, detector_of(node)).first->second;
       if (taker == detector_of(node)) continue;
-      root.fail("sources", fmt::format("{} and {} both listen on UDP port {}; set udp_port",
-                                       config.detector_numbered(taker).name, detector.name,
-                                       place.second));
+      root.fail("sources",
+                fmt::format("{} and {} both listen on UDP port {}; set udp_port",
+                            config.detector_numbered(taker).name, detector.name, place.second));
     }
   }
 }
@@ -69,7 +69,8 @@ void read_further_detector(Section& section, const std::filesystem::path& folder
   Config own{.detector = detector, .recovery = config.recovery};
   read_processing(processing, folder, own);
   if (!own.processing.gain_file.empty()) {
-    processing.fail("gain_file", "a further detector gets its gains from `trainline constants import`");
+    processing.fail("gain_file",
+                    "a further detector gets its gains from `trainline constants import`");
   }
   further.processing = std::move(own.processing);
   config.further.push_back(std::move(further));

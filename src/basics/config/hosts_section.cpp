@@ -50,8 +50,8 @@ void read_hosts(Section& section, Config& config) {
         serves_devices ? config.hall.device_servers : config.count(last.role, detector);
     const unsigned lowest = within_hall({last.role, 0}, detector).index;
     if (last.index >= lowest + count) {
-      section.fail(key, fmt::format("no such node: the hall has {} {} nodes, counted from {}", count,
-                                    role_name(last.role), lowest));
+      section.fail(key, fmt::format("no such node: the hall has {} {} nodes, counted from {}",
+                                    count, role_name(last.role), lowest));
     }
     for (NodeId node = first; node.index <= last.index; ++node.index) {
       if (config.hosts.emplace(node, host).second) continue;

@@ -80,8 +80,9 @@ void reload_file(const Config& config, NodeId self,
   const auto nodes_of = [](const FurtherDetector& it) {
     return std::pair(it.detector.shape, it.builders);
   };
-  refuse_if(!std::ranges::equal(next.further, config.further, {}, nodes_of, nodes_of),
-            "further detectors, their shapes and their builders change only while the hall is down");
+  refuse_if(
+      !std::ranges::equal(next.further, config.further, {}, nodes_of, nodes_of),
+      "further detectors, their shapes and their builders change only while the hall is down");
   refuse_if(spans_hosts(next) != spans_hosts(config),
             "a hall moves between one machine and several only while it is down");
 

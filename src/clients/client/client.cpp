@@ -121,7 +121,8 @@ RunId part_of_run(const Config& config, const Watcher& watcher, RunId run) {
   Call call(config, watcher);
   call.perform({call.session.sync(kChangePatience)});
   const Catalog& catalog = call.session.catalog();
-  if (const Run* part = part_for(catalog, call.session.run(run).id, config.detector.shape.detector)) {
+  if (const Run* part =
+          part_for(catalog, call.session.run(run).id, config.detector.shape.detector)) {
     return part->id;
   }
   throw ClientError(ClientError::Kind::bad_request,
@@ -174,7 +175,8 @@ Config present_config(const Config& config) try {
 }
 
 template <class Choice>
-std::optional<Choice> choice_for(const std::map<std::string, Choice>& choices, const std::string& name) {
+std::optional<Choice> choice_for(const std::map<std::string, Choice>& choices,
+                                 const std::string& name) {
   const auto found = choices.find(name);
   return found == choices.end() ? std::nullopt : std::optional(found->second);
 }
@@ -193,7 +195,8 @@ void choose_detectors(const Config& config, const RunRequest& request, StartRequ
                          .processing = choice_for(request.processing_of, name),
                          .keep = choice_for(request.keep_of, name).value_or(Keep::all)};
     require_sense(own, shape);
-    start.detectors.push_back({name, own.processing, own.keep, with_file_read(further.geometry, shape),
+    start.detectors.push_back({name, own.processing, own.keep,
+                               with_file_read(further.geometry, shape),
                                per_million_of(own.keep == Keep::spots ? 1 : 0), further.required});
   }
   const auto require_chosen = [&](const std::string& name) {
@@ -428,9 +431,11 @@ RunSummary Client::wait(RunId run) const {
   Session& session = call.session;
   const auto finish = [&](RunId id) { return finish_step(session, id); };
   const auto end_copied = [&](RunId id) { return end_copied_step(session, id); };
-  call.perform({session.sync(kWaitPatience), finish(run), for_each_track(session, run, finish),
-                constants_in_use_step(session, run), for_each_track(session, run, std::bind_front(constants_in_use_step, std::ref(session))), end_copied(run),
-                for_each_track(session, run, end_copied)});
+  call.perform(
+      {session.sync(kWaitPatience), finish(run), for_each_track(session, run, finish),
+       constants_in_use_step(session, run),
+       for_each_track(session, run, std::bind_front(constants_in_use_step, std::ref(session))),
+       end_copied(run), for_each_track(session, run, end_copied)});
   return summarise(session, run);
 }
 

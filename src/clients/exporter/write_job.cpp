@@ -131,7 +131,8 @@ class WriteJob final : public Job {
       if (!must_work && !destination.is_open()) return std::nullopt;
       try {
         for (const auto& [module, crc] : to_read) {
-          known.constants[module] = read_constants(destination.folder(), destination.heading().run, shape, module, crc);
+          known.constants[module] =
+              read_constants(destination.folder(), destination.heading().run, shape, module, crc);
         }
       } catch (const std::runtime_error&) {
         if (must_work) throw;

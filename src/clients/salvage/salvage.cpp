@@ -282,7 +282,7 @@ class RunSalvage {
     hall.catalog.runs = group_of(run_);
     if (dark_) {
       dark_->placements[RangeKey::kConstants] = sealed_placement(dark_->settings);
-      hall.catalog.runs.merge(is_track(dark_->id) ? group_of(*dark_) : std::map{std::pair(dark_->id, *dark_)});
+      hall.catalog.runs.merge(group_of(*dark_));
     }
     require_same_files();
     FetchReport fetched = fetch_from(hall, run_.id, report_.folder, watcher_);

@@ -46,7 +46,8 @@ class TrainStream::Engine {
       : host_(config, SocketHost::new_client(),
               {.dial =
                    [](NodeId peer) {
-                     return peer.role == Role::control || (peer.role == Role::builder && detector_of(peer) == 0) ||
+                     return peer.role == Role::control ||
+                            (peer.role == Role::builder && detector_of(peer) == 0) ||
                             peer.role == Role::storage;
                    },
                .on_dial_failed =

@@ -63,9 +63,10 @@ std::string visible_name(FileKey key, Processing processing, std::string_view de
                          unsigned segment) {
   const RunId run = key.range.run;
   const std::string tag = is_track(run) ? track_tag(run) + "M" : std::string(tag_of(detector));
-  std::string name = exdf_name(
-      key.range, processing,
-      is_track(run) && detector.empty() ? track_tag(run) : fmt::format("{}{:02}", tag, key.part.index));
+  std::string name =
+      exdf_name(key.range, processing,
+                is_track(run) && detector.empty() ? track_tag(run)
+                                                  : fmt::format("{}{:02}", tag, key.part.index));
   if (segment != 0) name.insert(name.rfind('.'), 1, static_cast<char>('a' + segment));
   return name;
 }
@@ -97,7 +98,8 @@ std::vector<std::string> possible_names(FileKey key) {
     }
   }
   // All detectors give a track's files the same names.
-  for (const std::string_view tag : std::span(kTags).first(is_track(key.range.run) ? 1 : std::size(kTags))) {
+  for (const std::string_view tag :
+       std::span(kTags).first(is_track(key.range.run) ? 1 : std::size(kTags))) {
     for (unsigned segment = 0; segment < kMostSegments; ++segment) {
       names.push_back(visible_name(key, Processing::raw, tag, segment));
       names.push_back(visible_name(key, Processing::offset, tag, segment));
@@ -135,8 +137,9 @@ std::optional<FileKey> parse_file_name(RunId run, std::string_view name) {
     return std::nullopt;
   }
   const Processing processing = is_raw ? Processing::raw : Processing::offset;
-  return name == visible_name(key, processing, is_of_program ? "" : tag, segment) ? std::optional(key)
-                                                                      : std::nullopt;
+  return name == visible_name(key, processing, is_of_program ? "" : tag, segment)
+             ? std::optional(key)
+             : std::nullopt;
 }
 
 }  // namespace trainline

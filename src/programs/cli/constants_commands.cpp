@@ -29,14 +29,16 @@ Exit print(const Invocation& invocation, const std::optional<ConstantsReport>& c
 
 const Registration kConstantsCommands([](Commands& commands) {
   commands.add_group("constants", "Show, choose or import the calibration constants");
-  commands.for_any_detector(add_client_command(commands, "constants show", "Show which constants new runs get",
-                     [](const Invocation& invocation) {
-                       return print(invocation, Client(invocation.config()).constants());
-                     }));
-  commands.for_any_detector(add_command_on_run(commands, "constants use", "Give new runs the constants of this dark run",
-                     [](const Invocation& invocation, RunId run) {
-                       return print(invocation, Client(invocation.config()).use_constants(run));
-                     }));
+  commands.for_any_detector(
+      add_client_command(commands, "constants show", "Show which constants new runs get",
+                         [](const Invocation& invocation) {
+                           return print(invocation, Client(invocation.config()).constants());
+                         }));
+  commands.for_any_detector(
+      add_command_on_run(commands, "constants use", "Give new runs the constants of this dark run",
+                         [](const Invocation& invocation, RunId run) {
+                           return print(invocation, Client(invocation.config()).use_constants(run));
+                         }));
   const auto request = std::make_shared<ImportRequest>();
   CLI::App& import = add_client_command(
       commands, "constants import", "Renew the gains, pedestals or mask in use from files",

@@ -106,7 +106,8 @@ std::string constants_text(const ConstantsReport& constants) {
     return it.first.run == constants.dark_run && !it.first.file.empty();
   });
   return fmt::format(
-      "of {} {}{}; {}", is_import ? "the import in run" : "dark run", run_number(constants.dark_run),
+      "of {} {}{}; {}", is_import ? "the import in run" : "dark run",
+      run_number(constants.dark_run),
       constants.gain_crc == 0 ? "" : fmt::format(", with gains {:08x}", constants.gain_crc),
       constants.in_use ? "in use" : "not in use");
 }

@@ -151,7 +151,9 @@ class RowPrinter {
     for (const SourceLedger& ledger : sources_) {
       const auto [outcome, reason, missing] = ledger.row(row.train);
       if (reason.empty()) continue;
-      note += fmt::format("{}lacks {}{}: {}", note.empty() ? "  " : "; ", missing.empty() ? "" : modules_text(missing) + " of ", ledger.name(), reason);
+      note +=
+          fmt::format("{}lacks {}{}: {}", note.empty() ? "  " : "; ",
+                      missing.empty() ? "" : modules_text(missing) + " of ", ledger.name(), reason);
     }
     fmt::format_to(out(), kRow, raw(row.train),
                    fmt::format("{}.{:03}", second_text_, (triggered - second_) / 1ms),

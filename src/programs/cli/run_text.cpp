@@ -9,6 +9,8 @@
 
 #include "catalog/end_cause.h"
 #include "catalog/exports.h"
+#include "catalog/required.h"
+#include "catalog/tracks.h"
 #include "catalog/unverified.h"
 #include "cli/constants_text.h"
 #include "cli/step_text.h"
@@ -18,8 +20,6 @@
 #include "client/runs/run_facts.h"
 #include "client/runs/tuning_json.h"
 #include "client/runs/whole_run.h"
-#include "catalog/required.h"
-#include "catalog/tracks.h"
 
 namespace trainline::cli {
 namespace {
@@ -318,9 +318,9 @@ Json summary_json(const RunSummary& summary) {
     if (track.settings.required) source["required"] = true;
     if (!is_detector_track(track)) continue;
     const Json own = run_json(track);
-    for (const char* key : {"partial", "first_train", "last_train", "train_id_step", "identified_by",
-                            "unverified", "processing", "keep", "frames_per_train", "dark_run",
-                            "end_cause", "measured_frames", "hits", "clipped"}) {
+    for (const char* key : {"partial", "first_train", "last_train", "train_id_step",
+                            "identified_by", "unverified", "processing", "keep", "frames_per_train",
+                            "dark_run", "end_cause", "measured_frames", "hits", "clipped"}) {
       source[key] = own.at(key);
     }
     source["missing_by_module"] = track.missing_by_module;
@@ -346,12 +346,13 @@ std::string summary_text(const RunSummary& summary) {
   add_field(text, "Metadata", metadata_lines(run));
   add_field(text, "Started", {local_time_text(first_trigger(run))});
   add_field(text, "Trains",
-            {fmt::format("{} complete, {} partial, {} lost", tally_with_required(run).complete, tally_with_required(run).partial,
-                         run.tally.lost)});
+            {fmt::format("{} complete, {} partial, {} lost", tally_with_required(run).complete,
+                         tally_with_required(run).partial, run.tally.lost)});
   add_field(text, "Steps", step_lines(run));
   std::vector<std::string> reasons = reason_lines(run);
   if (run.lacking_required != 0) {
-    reasons.push_back(fmt::format("{}: {}", run.lacking_required, reason_text(Reason::source_missing)));
+    reasons.push_back(
+        fmt::format("{}: {}", run.lacking_required, reason_text(Reason::source_missing)));
   }
   add_field(text, "Reasons", reasons);
   add_field(text, "Missing", missing_lines(run));
@@ -383,8 +384,8 @@ std::string run_table(const std::vector<RunSummary>& runs) {
     const std::optional<std::uint64_t> count = train_count(run);
     text += fmt::format(kRow, raw(run.id), local_time_text(first_trigger(run)),
                         state_name(state_now(summary)), count ? fmt::to_string(*count) : "open",
-tally_with_required(run).complete, tally_with_required(run).partial, run.tally.lost,
-                        bytes_text(static_cast<double>(run.stored_bytes)),
+                        tally_with_required(run).complete, tally_with_required(run).partial,
+                        run.tally.lost, bytes_text(static_cast<double>(run.stored_bytes)),
                         processing_text(run.settings) + end_label(run) +
                             (is_damaged(run, summary.tracks) ? ", DAMAGED" : "") +
                             (is_archived(run, summary.tracks) ? ", archived" : ""));

@@ -19,7 +19,7 @@ namespace {
 constexpr Duration kMostLead = 2ms;  // Of one module over another, in whole trains.
 
 constexpr std::array<std::string_view, 6> kSeriesOptions{"--trains", "--replay", "--lose",
-                                                         "--config", "--json", "--detector"};
+                                                         "--config", "--json",   "--detector"};
 
 struct EmulateOptions {
   const CLI::App* command = nullptr;

@@ -68,7 +68,8 @@ std::vector<std::unique_ptr<SourceReader>> open_sources(const RunReader& reader)
     std::vector<std::unique_ptr<SourceReader>> sources;
     for (const RunId id :
          tracks_in(index.folder, index.manifest.value_or(Manifest{.run = index.run}))) {
-      if (detector_in(index.folder, id).empty()) sources.push_back(std::make_unique<SourceReader>(index.folder, id));
+      if (detector_in(index.folder, id).empty())
+        sources.push_back(std::make_unique<SourceReader>(index.folder, id));
     }
     return sources;
   });
@@ -81,7 +82,8 @@ std::map<std::string, std::uint32_t> find_detectors(const RunReader& reader) {
     std::map<std::string, std::uint32_t> detectors;
     for (const RunId id :
          tracks_in(index.folder, index.manifest.value_or(Manifest{.run = index.run}))) {
-      if (std::string name = detector_in(index.folder, id); !name.empty()) detectors[name] = raw(id);
+      if (std::string name = detector_in(index.folder, id); !name.empty())
+        detectors[name] = raw(id);
     }
     return detectors;
   });

@@ -132,10 +132,10 @@ py::tuple fields(const RunSummary& summary) {
       raw(run.id), raw(run.first), run.last ? py::cast(raw(*run.last)) : py::none(),
       processing_name(run.settings.processing), run.settings.dark,
       state_name(state_of(run, summary.tracks, std::chrono::system_clock::now())),
-      tally_with_required(run).complete, tally_with_required(run).partial, run.tally.lost, run.step(), or_none(labels.sample),
-      or_none(labels.proposal), or_none(labels.comment), listed(&Pulse::id), listed(&Pulse::cell),
-      to_seconds(run.settings.beat.trigger_of(run.first)), run.harvest.hits, run.stored_bytes,
-      has_unverified_trains(run.settings),
+      tally_with_required(run).complete, tally_with_required(run).partial, run.tally.lost,
+      run.step(), or_none(labels.sample), or_none(labels.proposal), or_none(labels.comment),
+      listed(&Pulse::id), listed(&Pulse::cell), to_seconds(run.settings.beat.trigger_of(run.first)),
+      run.harvest.hits, run.stored_bytes, has_unverified_trains(run.settings),
       py::module_::import("json").attr("loads")(metadata_json(labels)));
 }
 

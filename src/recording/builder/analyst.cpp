@@ -84,7 +84,8 @@ std::unique_ptr<Assembly> Analyst::begin_sample(TrainId train, unsigned frames,
                              .geometry = geometry_,
                              .pulses = pulses_sent(config_.detector.shape, dark, sending),
                              .measured_with = constants_.newest_loaded()};
-  const Tuning& tuning = catalog_.tuning_at(train, tuning_horizon(config_.detector.beat, train), settings.shape.detector);
+  const Tuning& tuning = catalog_.tuning_at(train, tuning_horizon(config_.detector.beat, train),
+                                            settings.shape.detector);
   const Sensor sensor = sensor_of(geometry_, settings.shape, config_.detector.name);
   auto recipe =
       std::make_shared<Recipe>(RunId{}, settings, tuning, constants_for(settings), sensor);

@@ -36,8 +36,8 @@ bool is_in_its_group(const Catalog& catalog, const Run& run) {
   if (is_track(run.id) != (run.settings.source || is_further)) return false;
   if (is_track(run.id)) {
     const Run* whole = catalog.find(main_of(run.id));
-    return whole != nullptr && run.settings.tracks == 0 &&
-           whole->deleted == run.deleted && track_index(run.id) < whole->settings.tracks;
+    return whole != nullptr && run.settings.tracks == 0 && whole->deleted == run.deleted &&
+           track_index(run.id) < whole->settings.tracks;
   }
   return std::ranges::all_of(track_ids(run), [&](RunId id) {
     return main_of(id) == run.id && catalog.find(id) != nullptr;

@@ -225,7 +225,8 @@ std::string why_unusable(const Run& dark) {
   if (!dark.has_constants()) return dark.finished() ? "no train was saved" : "it has not finished";
   for (const RunId source : dark.deleted_sources) {
     if (may_have_parts_of(dark, source)) {
-      return fmt::format("it has parts of the constants of run {}, which was deleted", run_number(source));
+      return fmt::format("it has parts of the constants of run {}, which was deleted",
+                         run_number(source));
     }
   }
   for (const ModuleConstants& module : dark.constants) {

@@ -30,9 +30,9 @@ enum class Reason : std::uint8_t {
   other_ids,             // The module sends trains, but had not got to this ID in time.
   no_trigger,            // A stop of the detector skipped this frame number in every module.
   not_sent,              // A source's program did not hand the train in, or did so too late.
-  sender_silent,  // No such program was in reach, or it fell silent before the train was saved.
-  sender_full,    // It had no memory left for the train.
-  doubtful_id,    // What it handed in may be of another trigger with the same ID.
+  sender_silent,   // No such program was in reach, or it fell silent before the train was saved.
+  sender_full,     // It had no memory left for the train.
+  doubtful_id,     // What it handed in may be of another trigger with the same ID.
   source_missing,  // A required source lacks the train. Clients find that, and no verdict has it.
 };
 

@@ -4,9 +4,9 @@
 
 #include "catalog/run.h"
 
-// A train that lacks a required track is partial. No verdict says so, since the run's own would then
-// wait for the track. The run and those tracks each note their trains that are not complete, and
-// these are compared, counted and forgotten once all of them have got that far.
+// A train that lacks a required track is partial. No verdict says so, since the run's own would
+// then wait for the track. The run and those tracks each note their trains that are not complete,
+// and these are compared, counted and forgotten once all of them have got that far.
 namespace trainline {
 
 // Of a verdict that the run or track has just taken.

@@ -82,7 +82,8 @@ struct Run {
   // See required.h.
   std::map<TrainId, TrainId> flawed;  // Stretches of trains that are not complete: first, last.
   TrainId compared{};                 // The first train that has yet to be.
-  std::uint64_t lacking_required = 0;  // Trains that are complete in `tally`, and lack such a track.
+  std::uint64_t lacking_required =
+      0;  // Trains that are complete in `tally`, and lack such a track.
 
   // Null if the coordinator has not published one.
   [[nodiscard]] const StorageTable* table_at(TrainId train) const;

@@ -16,12 +16,12 @@ namespace trainline {
 class RunIndex {
  public:
   enum class Group : std::uint8_t {
-    open_with_tracks,  // It has a train without a verdict, or no last train yet.
-    open,              // The same, but no tracks.
+    open_with_tracks,     // It has a train without a verdict, or no last train yet.
+    open,                 // The same, but no tracks.
     open_with_detectors,  // The same, with the tracks of further detectors.
-    dark,              // Even if only its constants are left.
-    unread,            // Devices' values can still be recorded for some of its trains.
-    exporting,         // An export of it is being written.
+    dark,                 // Even if only its constants are left.
+    unread,               // Devices' values can still be recorded for some of its trains.
+    exporting,            // An export of it is being written.
   };
 
   RunIndex() = default;

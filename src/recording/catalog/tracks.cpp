@@ -64,7 +64,7 @@ Run make_track(const Run& run, unsigned index, const SourceSpec& source) {
       .protection = whole.protection,
       .identified_by = whole.identified_by,
       .source = source,
- .required = source.required};
+      .required = source.required};
   return begin_track(run, index, settings, due);
 }
 

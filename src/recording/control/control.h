@@ -86,7 +86,7 @@ class Control : public Node {
   PhaseHistograms histograms_;
   VitalsMeter vitals_{host_};
   Duty duty_ = Duty::serving;
-  bool coordinates_ = false;  // As of the last tick.
+  bool coordinates_ = false;                          // As of the last tick.
   std::vector<std::optional<Anchor>> newest_trains_;  // Likewise, by detector.
   Instant born_;
   Instant reported_{};

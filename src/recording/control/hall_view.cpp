@@ -87,7 +87,8 @@ const HallView::Recent& HallView::recent() const {
 ModuleSet HallView::heard_frontends() const { return recent().frontends; }
 
 bool HallView::is_up(NodeId node) const {
-  return peer(node).reported && silence(node) < kUpWithin && host_.linked(within_hall(node, config_.detector_number));
+  return peer(node).reported && silence(node) < kUpWithin &&
+         host_.linked(within_hall(node, config_.detector_number));
 }
 
 std::vector<NodeId> HallView::up(Role role) const {

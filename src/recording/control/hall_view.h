@@ -25,8 +25,8 @@ class HallView {
   // A node that is silent for this long is taken to hold nothing that must be waited for.
   static constexpr Duration kGrace = 5s;
 
-  // With `one_detector` it has only the front-ends and builders of `config.detector`, by the numbers
-  // that they have for each other.
+  // With `one_detector` it has only the front-ends and builders of `config.detector`, by the
+  // numbers that they have for each other.
   enum class Scope : std::uint8_t { one_detector, whole_hall };
 
   HallView(Host& host, const Config& config, Scope scope = Scope::one_detector);

@@ -212,7 +212,8 @@ StorageSet Delivery::owing(const Layout& layout) const {
 
 // A program's track goes by the table of its run.
 const StorageTable* Delivery::table() const {
-  const Run* run = context_.view.run(settings_.source ? main_of(first_.range.run) : first_.range.run);
+  const Run* run =
+      context_.view.run(settings_.source ? main_of(first_.range.run) : first_.range.run);
   return run == nullptr ? nullptr : run->table_at(run->cell_first(first_.train));
 }
 

@@ -69,8 +69,7 @@ void Reception::report(std::vector<TrainSpan>& spans) const {
 const Run* Reception::track_for(TrainId train, WallTime now) const {
   const auto is_for_it = [&](RunId id) {
     const std::optional<SourceSpec>& source = catalog().find(id)->settings.source;
-    return source && source->name == source_.name &&
-           catalog().find(main_of(id))->contains(train);
+    return source && source->name == source_.name && catalog().find(main_of(id))->contains(train);
   };
   for (const RunId id : catalog().open_runs_and_tracks() | std::views::reverse) {
     if (is_for_it(id)) return catalog().find(id);

@@ -60,7 +60,9 @@ ConstantsReport report_constants(const Catalog& catalog, const Run& dark) {
           : fmt::format(
                 "it is worse than dark run {}: {}. To use it anyway, run `trainline "
                 "constants use {}{}`",
-                run_number(in_use->id), fmt::join(why_worse(dark, *in_use), "; "), run_number(dark.id), is_track(dark.id) ? " --detector " + dark.settings.detector_name : "");
+                run_number(in_use->id), fmt::join(why_worse(dark, *in_use), "; "),
+                run_number(dark.id),
+                is_track(dark.id) ? " --detector " + dark.settings.detector_name : "");
   return report;
 }
 
@@ -85,7 +87,8 @@ Session::Step await_constants_step(Session& session, const StartRequest& request
           fmt::format("the constants of dark run {} were not ready in time; try again",
                       run_number(*awaited)));
     }
-    session.waiting_for(waits ? fmt::format("the constants of dark run {}", run_number(dark->id)) : "");
+    session.waiting_for(waits ? fmt::format("the constants of dark run {}", run_number(dark->id))
+                              : "");
     return !waits;
   };
 }

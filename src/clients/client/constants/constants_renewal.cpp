@@ -9,9 +9,9 @@
 #include "catalog/layout.h"
 #include "client/nodes/status.h"
 #include "client/stubborn_read.h"
+#include "config/load.h"
 #include "files/import/gain_file.h"
 #include "processing/calibration/constants.h"
-#include "config/load.h"
 
 namespace trainline {
 namespace {
@@ -220,7 +220,8 @@ Session::Step renewal_step(Session& session, std::vector<std::vector<ImportedFil
     for (unsigned module = 0; module < detector.shape.modules; ++module) {
       options.nodes.push_back(within_hall(frontend_node(module), number));
     }
-    frontends = query_status(number == 0 ? session.config() : load_config(session.config().file), options);
+    frontends =
+        query_status(number == 0 ? session.config() : load_config(session.config().file), options);
   }
   return Session::make_step<Renewal>(session, std::move(files), std::move(frontends), result);
 }

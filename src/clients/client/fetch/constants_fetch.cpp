@@ -99,11 +99,14 @@ class ConstantsFetch final : public BatchFetch {
     for (const unsigned module : context().manifest.selection.modules.members()) {
       context().constants[module] = constants[module];
     }
-    written_.start(context().session.host(), [folder = folder(), settings, constants, run = context().run] {
-      return Paths{export_offsets(folder, settings.shape, settings.dark_run,
-                                  [&](unsigned module) { return constants[module]; }, run),
-                   export_pixel_maps(folder, settings, with_blanks(settings.shape, constants), run)};
-    });
+    written_.start(
+        context().session.host(), [folder = folder(), settings, constants, run = context().run] {
+          return Paths{
+              export_offsets(
+                  folder, settings.shape, settings.dark_run,
+                  [&](unsigned module) { return constants[module]; }, run),
+              export_pixel_maps(folder, settings, with_blanks(settings.shape, constants), run)};
+        });
     return true;
   }
 

@@ -39,8 +39,7 @@ bool Descriptions::write(FetchContext& context, FetchReport& report) {
     const RunSettings& stored = context.session.run(context.run).settings;
     if (context.manifest.selection.as_photons || !report.crystallography.empty() ||
         context.settings().conversion != stored.conversion) {
-      std::ranges::copy(notes_on_keys(stored, config),
-                        std::back_inserter(report.notes));
+      std::ranges::copy(notes_on_keys(stored, config), std::back_inserter(report.notes));
     }
     return has_ended_ = true;
   };

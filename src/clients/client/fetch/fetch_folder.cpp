@@ -105,13 +105,14 @@ Manifest manifest_for(const Session& session, RunId id, const FetchOptions& opti
     if (selection.first > selection.last) refuse("the first train comes after the last");
     if (const TrainId first = run.train_from(selection.first);
         !is_track(id) && (selection.last < first || !run.contains(first))) {
-      refuse("run {} has none of those trains; its train IDs go from {}{}", run_number(id), raw(run.first),
-             run.last ? fmt::format(" to {}", raw(*run.last)) : " on");
+      refuse("run {} has none of those trains; its train IDs go from {}{}", run_number(id),
+             raw(run.first), run.last ? fmt::format(" to {}", raw(*run.last)) : " on");
     }
   }
   if (options.as_photons && settings.needs_constants() &&
       settings.processing != Processing::photons) {
-    const RunSettings counted = with_later_keys(settings, session.config().view_for(settings.shape.detector));
+    const RunSettings counted =
+        with_later_keys(settings, session.config().view_for(settings.shape.detector));
     if (const std::string keys = counted.unstated.keys(); !keys.empty()) {
       refuse(
           "the photons of run {} cannot be counted: it began without {}; state that in a "
@@ -120,11 +121,13 @@ Manifest manifest_for(const Session& session, RunId id, const FetchOptions& opti
     }
     const std::string misfit =
         why_gains_misfit(*session.catalog().find(settings.dark_run), counted);
-    if (!misfit.empty()) refuse("the photons of run {} cannot be counted: {}", run_number(id), misfit);
+    if (!misfit.empty())
+      refuse("the photons of run {} cannot be counted: {}", run_number(id), misfit);
     manifest.conversion = counted.conversion;
   }
   if (options.as_photons && !settings.needs_constants() && !settings.shape.counts_photons) {
-    refuse("run {} was recorded without constants, so its photons cannot be counted", run_number(id));
+    refuse("run {} was recorded without constants, so its photons cannot be counted",
+           run_number(id));
   }
   selection.as_photons = options.as_photons && settings.processing != Processing::photons &&
                          !settings.shape.counts_photons;

@@ -260,8 +260,8 @@ std::vector<FileSum> FramesFetch::archived_files() const {
   std::vector<FileSum> files;
   files.reserve(lanes_.size());
   for (const auto& [module, lane] : lanes_) {
-    files.push_back(
-        {visible_name({range_, module_part(module)}, settings.processing, settings.detector_in_names())});
+    files.push_back({visible_name({range_, module_part(module)}, settings.processing,
+                                  settings.detector_in_names())});
   }
   return files;
 }

@@ -9,10 +9,10 @@
 #include <thread>
 
 #include "catalog/run_folder_name.h"
+#include "catalog/tracks.h"
 #include "client/runs/run_facts.h"
 #include "files/folders/archive_label.h"
 #include "files/folders/manifest.h"
-#include "catalog/tracks.h"
 
 namespace trainline {
 namespace {

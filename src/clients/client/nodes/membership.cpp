@@ -147,7 +147,9 @@ void refuse_if_indispensable(const Config& config, const Catalog& catalog, NodeI
   for (const NodeStatus& status : ask_role(config, node.role)) {
     if (status.node == node) require_answer(status);
     const Duty duty = catalog.roster().duty_of(status.node);
-    if (status.node == node || duty >= Duty::drained || detector_of(status.node) != detector_of(node)) continue;
+    if (status.node == node || duty >= Duty::drained ||
+        detector_of(status.node) != detector_of(node))
+      continue;
     ++others;
     if (status.state == NodeState::up && duty == Duty::serving) heirs.push_back(status);
   }

@@ -129,7 +129,8 @@ class Retuning {
  private:
   // If the detector's IDs have fallen behind since, it begins at a lower one than was drafted.
   bool has_made(const Catalog& catalog) {
-    const auto found = std::ranges::find(catalog.tunings(detector_), made_.revision, &Tuning::revision);
+    const auto found =
+        std::ranges::find(catalog.tunings(detector_), made_.revision, &Tuning::revision);
     if (found == catalog.tunings(detector_).end()) return false;
     Tuning expected = made_;
     if (!request_.from) expected.from = std::min(made_.from, found->from);
@@ -171,8 +172,8 @@ class Retuning {
       return catalog.find(run)->settings.keep != Keep::all;
     });
     const TrainId passed = is_filtering ? beat.train_at(now + kSafeNotice) : drafted_at_;
-    const TrainId earliest = beat.train_from(
-        std::max({catalog.retunable_from(horizon_, detector_), passed + 1, last_before_jump(catalog) + 1}));
+    const TrainId earliest = beat.train_from(std::max(
+        {catalog.retunable_from(horizon_, detector_), passed + 1, last_before_jump(catalog) + 1}));
     made_ = catalog.newest_tuning(detector_);
     apply(request_, detector, made_);
     require_geometry(request_, session_.config(), catalog);

@@ -16,7 +16,8 @@ SourceLedger::Row SourceLedger::row(TrainId train) const {
   const auto found = decided_.find(train);
   if (found == decided_.end()) return {"pending"};
   const auto& [outcome, reason, good] = found->second;
-  if (outcome != Outcome::partial) return {outcome_in_track(outcome == Outcome::complete), explain(reason)};
+  if (outcome != Outcome::partial)
+    return {outcome_in_track(outcome == Outcome::complete), explain(reason)};
   return {"partial", explain(reason), ModuleSet::first(track_.settings.shape.modules) - good};
 }
 

@@ -15,8 +15,8 @@ namespace trainline {
 class SourceLedger {
  public:
   struct Row {
-    std::string_view outcome;  // "stored", "partial", "not_due", "missing" or "pending"
-    std::string_view reason;   // Empty unless it is partial or missing.
+    std::string_view outcome;   // "stored", "partial", "not_due", "missing" or "pending"
+    std::string_view reason;    // Empty unless it is partial or missing.
     ModuleSet missing_modules;  // If it is partial.
   };
 

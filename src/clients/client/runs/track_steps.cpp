@@ -1,8 +1,8 @@
 #include "client/runs/track_steps.h"
 
+#include "catalog/tracks.h"
 #include "client/runs/ledger_feed.h"
 #include "client/verify/verify.h"
-#include "catalog/tracks.h"
 
 namespace trainline {
 

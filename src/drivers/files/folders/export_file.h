@@ -35,6 +35,7 @@ class ExportFile {
 // constants (processing/calibration/constants.h) at a time. Those that are empty read as zeros.
 std::filesystem::path export_offsets(const std::filesystem::path& folder, const Shape& shape,
                                      RunId dark_run,
-                                     const std::function<Bytes(unsigned module)>& constants_of, RunId owner = {});
+                                     const std::function<Bytes(unsigned module)>& constants_of,
+                                     RunId owner = {});
 
 }  // namespace trainline

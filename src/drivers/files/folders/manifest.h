@@ -89,8 +89,8 @@ struct Manifest {
   bool ended = false;     // The last fetch was not cut short, and is not still at work.
   bool complete = false;  // All that was asked for has been written.
   bool has_been_complete = false;
-  unsigned tracks = 0;      // Of its run.
-  std::string source_name;  // Only in a track's.
+  unsigned tracks = 0;       // Of its run.
+  std::string source_name;   // Only in a track's.
   bool is_detector = false;  // Likewise. Otherwise it is a program's.
 };
 

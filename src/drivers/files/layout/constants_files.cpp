@@ -81,8 +81,7 @@ Bytes read_constants(const fs::path& folder, RunId owner, const Shape& shape, un
     const auto offsets = offsets_in(shape, constants);
     std::ranges::fill(constants.span().subspan(offsets.size_bytes()), std::byte{});
     std::ranges::copy(supplement, constants.data() + constants_bytes(shape));
-    read_module(hdf5::open_to_read(calibration / "offset.h5"), "offset", module,
-                offsets);
+    read_module(hdf5::open_to_read(calibration / "offset.h5"), "offset", module, offsets);
     const PixelMaps maps = pixel_maps_in(shape, constants);
     read_module(pixels, "gain", module, maps.gain);
     read_module(pixels, "noise", module, maps.noise);

@@ -13,7 +13,7 @@ namespace trainline {
 Shape shape_of_constants(const std::filesystem::path& folder, RunId owner);
 // One module's, as the builders had them (processing/calibration/constants.h). `crc` is their
 // checksum.
-Bytes read_constants(const std::filesystem::path& folder, RunId owner, const Shape& shape, unsigned module,
-                     std::uint32_t crc);
+Bytes read_constants(const std::filesystem::path& folder, RunId owner, const Shape& shape,
+                     unsigned module, std::uint32_t crc);
 
 }  // namespace trainline

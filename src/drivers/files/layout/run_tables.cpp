@@ -317,7 +317,8 @@ void write_measures(hid_t file, const std::string& path, const Run& run,
 }  // namespace
 
 std::string ledger_source_of(std::string_view further) {
-  return further.empty() ? kLedgerSource : fmt::format("HLS_DAQ/LEDGER_OF/{}:output/ledger", further);
+  return further.empty() ? kLedgerSource
+                         : fmt::format("HLS_DAQ/LEDGER_OF/{}:output/ledger", further);
 }
 std::string results_source_of(std::string_view further) {
   return further.empty() ? kResultsSource
@@ -379,8 +380,7 @@ fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerSpill
       out_of_step.write(file);
       if (!is_track(run.id)) write_steps(file, steps);
     }
-    write_results(create_group(file, "INSTRUMENT/" + sources.back().name), run, rows, slab,
-                  form);
+    write_results(create_group(file, "INSTRUMENT/" + sources.back().name), run, rows, slab, form);
   };
   return write_table(folder / ledger_file_name({run.id, sequence}, run.settings.processing), run,
                      sequence, ledger, sources, write_rows);

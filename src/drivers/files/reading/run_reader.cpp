@@ -263,8 +263,9 @@ void RunReader::read_photons(const Train& train, std::span<float> out, unsigned 
         run_number(index_.run)));
   }
   if (!has_constants_) {
-    throw std::invalid_argument(fmt::format(
-        "run {} was recorded without constants, so it cannot be calibrated", run_number(index_.run)));
+    throw std::invalid_argument(
+        fmt::format("run {} was recorded without constants, so it cannot be calibrated",
+                    run_number(index_.run)));
   }
   if (gains_misfit_) {
     throw std::invalid_argument(fmt::format(

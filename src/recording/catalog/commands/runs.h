@@ -17,9 +17,9 @@ struct StartRun {
   TrainId horizon = kNoHorizon;  // See tuning_horizon.
   // A dark run is refused if it would not renew the newest constants. False up to release 0.3.1.
   bool checks_renewal = false;
-  RunId above{};                    // Its number is higher than this, which the archive has.
-  std::vector<SourceSpec> sources;  // Each gets a track.
-  bool is_queued = false;           // So `first` may lie far ahead.
+  RunId above{};                       // Its number is higher than this, which the archive has.
+  std::vector<SourceSpec> sources;     // Each gets a track.
+  bool is_queued = false;              // So `first` may lie far ahead.
   std::vector<RunSettings> detectors;  // The further ones. Their tracks follow the sources'.
 };
 

@@ -106,7 +106,8 @@ bool Catalog::has_its_constants(const RunSettings& settings, bool checks_renewal
   }
   return !settings.dark || !checks_renewal ||
          (settings.dark_run == dark_to_renew(*this, settings.shape) &&
-          dark_to_await(*this, settings.shape, true, settings.processing, settings.keep) == nullptr);
+          dark_to_await(*this, settings.shape, true, settings.processing, settings.keep) ==
+              nullptr);
 }
 
 Run& Catalog::add_run(std::uint64_t request, const RunSettings& settings, TrainId first,
@@ -166,7 +167,8 @@ bool Catalog::execute(const DeleteRun& command) {
   const auto is_open = [this](RunId id) { return !state_.runs.at(id).all_decided(); };
   if (is_track(run->id) || std::ranges::any_of(tracks, is_open)) return false;
   remember(state_.deleted_requests, run->request);
-  for (const RunId id : with_tracks(*run)) mark_deleted(state_.runs.at(id), command.uid.has_value());
+  for (const RunId id : with_tracks(*run))
+    mark_deleted(state_.runs.at(id), command.uid.has_value());
 
   std::set<RunId> needed;
   for (const Run& other : state_.runs | std::views::values) {

@@ -31,7 +31,8 @@ bool concerns(Audience audience, NodeId node, bool waiting) {
 Audience audience_of(const Command& command, const Catalog& catalog) {
   if (!is_routine(command)) return Audience::all;
   const auto* decide = std::get_if<Decide>(&command);
-  return decide != nullptr && !catalog.find(decide->run)->settings.source ? Audience::frontends : Audience::waiting;
+  return decide != nullptr && !catalog.find(decide->run)->settings.source ? Audience::frontends
+                                                                          : Audience::waiting;
 }
 
 std::size_t memory_of(const Bytes& entry) { return entry.size() + kBytesBesideAnEntry; }

@@ -396,7 +396,8 @@ std::optional<Place> Placer::add_spares(RangeKey range, const Run& run, const Ru
       dark_in_use(catalog, run.settings.shape) != &run) {
     return std::nullopt;
   }
-  const double part = catalog.open_runs_of_all_detectors().empty() ? kRoomForSpares : kRoomForSparesBesideRun;
+  const double part =
+      catalog.open_runs_of_all_detectors().empty() ? kRoomForSpares : kRoomForSparesBesideRun;
   std::map<unsigned, double> rooms = rooms_of(config_, view_, spared.nodes);
   for (const unsigned node : spared.nodes.members()) {
     if (static_cast<double>(bytes_of_constants_on(node, run, spared)) > part * rooms[node]) {

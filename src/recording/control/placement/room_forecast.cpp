@@ -267,7 +267,7 @@ std::optional<RoomForecast> forecast_room(const Config& config, const Catalog& c
                                           const HallView& view, const RunSettings& settings,
                                           const Run* run,
                                           const std::vector<SourceSpec>& new_sources,
- std::span<const RunSettings> new_detectors) {
+                                          std::span<const RunSettings> new_detectors) {
   const std::optional<StorageSet> nodes = nodes_in_use(config, view);
   const RunSettings rule = catalog.rule_for(settings);
   if (!nodes || !meets_floor(rule, *nodes)) return std::nullopt;
@@ -278,7 +278,7 @@ std::optional<RoomForecast> forecast_room(const Config& config, const Catalog& c
     of_sources += detector_footprint(catalog, rule, *nodes, detector, nullptr);
   }
   const double beside_frames = (of_sources + values.usual * nodes->size()) /
-      (settings.shape.modules + parity_rows(rule, *nodes));
+                               (settings.shape.modules + parity_rows(rule, *nodes));
   const double usual = expected_piece_size(catalog, settings, run);
   const double grown = run == nullptr ? 0 : std::max(0.0, recent_piece_size(*run) - usual);
   const double overhead = expected_piece_footprint(catalog, settings, run) - usual + beside_frames;

@@ -40,7 +40,7 @@ std::optional<RoomForecast> forecast_room(const Config& config, const Catalog& c
                                           const HallView& view, const RunSettings& settings,
                                           const Run* run = nullptr,
                                           const std::vector<SourceSpec>& new_sources = {},
- std::span<const RunSettings> new_detectors = {});
+                                          std::span<const RunSettings> new_detectors = {});
 
 // Whether so many storage nodes are full that trains with these settings cannot be stored.
 bool is_storage_full(const HallView& view, const RunSettings& settings);

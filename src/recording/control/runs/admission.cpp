@@ -29,7 +29,8 @@ constexpr std::uint64_t kMostTrains = 1'000'000'000;
 
 std::optional<Objection> lack_of_room(const Config& config, const Catalog& catalog,
                                       const HallView& view, const RunSettings& settings,
-                                      const StartRequest& request, std::span<const RunSettings> further) {
+                                      const StartRequest& request,
+                                      std::span<const RunSettings> further) {
   const std::optional<RoomForecast> room =
       forecast_room(config, catalog, view, settings, nullptr, request.sources, further);
   const std::uint64_t for_now = std::max<std::uint64_t>(3, kOpenEndedRoom / settings.beat.period);
@@ -81,7 +82,8 @@ std::optional<Objection> misfit_of_sources(const Config& config, const Catalog& 
   if (request.sources.size() + request.detectors.size() > kMostTracks) {
     return Objection{final, fmt::format("a run has at most {} sources", kMostTracks)};
   }
-  if (request.sources.size() + request.detectors.size() != 0 && catalog.next_run() > kLastRunWithTracks) {
+  if (request.sources.size() + request.detectors.size() != 0 &&
+      catalog.next_run() > kLastRunWithTracks) {
     return Objection{final, fmt::format("runs after number {} cannot have [[sources]]",
                                         raw(kLastRunWithTracks))};
   }
@@ -122,7 +124,8 @@ std::optional<Objection> wait_for_triggers(const Catalog& catalog, const HallVie
                    fmt::format("run {} still has triggers to come; {}", raw(other.id), advice)};
 }
 
-std::optional<Objection> overload_of(const Config& config, const Catalog& catalog, const HallView& view) {
+std::optional<Objection> overload_of(const Config& config, const Catalog& catalog,
+                                     const HallView& view) {
   using enum Objection::Kind;
   const auto most_report = [&](Role role, bool Report::*flag) {
     const std::vector<NodeId> nodes = view.up(role);
@@ -156,7 +159,8 @@ std::optional<Objection> misfit_of_shape(const Config& config, const RunSettings
 
 std::optional<Objection> lack_of_geometry(const Catalog& catalog, const RunSettings& settings) {
   using enum Objection::Kind;
-  if (settings.keep == Keep::spots && catalog.newest_tuning(settings.shape.detector).spots.needs_geometry() &&
+  if (settings.keep == Keep::spots &&
+      catalog.newest_tuning(settings.shape.detector).spots.needs_geometry() &&
       !(settings.geometry && places_rings(*settings.geometry))) {
     return Objection{for_now,
                      "the search for spots is limited by resolution, which needs a [geometry] with "
@@ -239,7 +243,8 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
 
 std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
                                    const HallView& view, const RunSettings& settings,
-                                   const StartRequest& request, std::span<const RunSettings> further) {
+                                   const StartRequest& request,
+                                   std::span<const RunSettings> further) {
   using enum Objection::Kind;
   const std::optional<std::uint64_t> trains = request.trains;
   if (trains && (*trains == 0 || *trains > kMostTrains)) {
@@ -273,7 +278,8 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
   if (auto objection = misfit_of_pulses(config, catalog, view, settings, request.pulses)) {
     return objection;
   }
-  if (auto objection = lack_of_room(config, catalog, view, settings, request, further)) return objection;
+  if (auto objection = lack_of_room(config, catalog, view, settings, request, further))
+    return objection;
   std::optional<Objection> overload = overload_of(config, catalog, view);
   if (const StorageSet working = view.working_storage(); !meets_floor(settings, working)) {
     // Either may be the cause of the other.
@@ -283,7 +289,8 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
                                           fewest_domains_text(settings.protection.floor),
                                           overload ? "; " + overload->cause : "")};
   }
-  if (auto objection = lack_of_calibration(config, catalog, view, settings, request)) return objection;
+  if (auto objection = lack_of_calibration(config, catalog, view, settings, request))
+    return objection;
   if (auto objection = lack_of_nodes(view)) return objection;
   if (overload) return overload;
   return wait_for_loading(view, settings.dark_run);
@@ -294,7 +301,8 @@ std::optional<Objection> object_to_further(const Config& config, const Catalog& 
                                            const StartRequest& request) {
   if (auto objection = misfit_of_shape(config, settings, request)) return objection;
   if (auto objection = lack_of_geometry(catalog, settings)) return objection;
-  if (auto objection = lack_of_calibration(config, catalog, view, settings, request)) return objection;
+  if (auto objection = lack_of_calibration(config, catalog, view, settings, request))
+    return objection;
   if (settings.required) {
     if (auto objection = lack_of_nodes(view)) return objection;
     if (auto objection = overload_of(config, catalog, view)) return objection;

@@ -33,7 +33,7 @@ RunSettings settings_for(const Config& config, const Catalog& catalog, const Sta
 std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
                                    const HallView& view, const RunSettings& settings,
                                    const StartRequest& request,
- std::span<const RunSettings> further = {});
+                                   std::span<const RunSettings> further = {});
 // The same for a further detector, with its view of the hall and what is asked of it. One that is
 // not required may be down, silent or overloaded.
 std::optional<Objection> object_to_further(const Config& config, const Catalog& catalog,

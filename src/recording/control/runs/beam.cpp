@@ -18,7 +18,8 @@ constexpr std::size_t kFewLandmarks = 2;
 
 }  // namespace
 
-Beam::Beam(const Config& config, const HallView& view) : config_(config), detector_(config.detector), view_(view) {
+Beam::Beam(const Config& config, const HallView& view)
+    : config_(config), detector_(config.detector), view_(view) {
   if (!detector_.gives_train_ids()) return;
   now_ = view.hall_time();
   for (const NodeId node : view.up(Role::frontend)) {
@@ -217,7 +218,8 @@ std::optional<StopRun> Beam::end_of(const Run& run) const {
 }
 
 void Beam::add_warnings(const Catalog& catalog, std::vector<std::string>& warnings) const {
-  if (const TrainId train = catalog.cancelled_tuning(detector_.shape.detector); train != TrainId{}) {
+  if (const TrainId train = catalog.cancelled_tuning(detector_.shape.detector);
+      train != TrainId{}) {
     warnings.push_back(fmt::format(
         "the tuning for train {} was cancelled, because the train IDs began anew; tune again",
         raw(train)));
@@ -230,8 +232,10 @@ void Beam::add_warnings(const Catalog& catalog, std::vector<std::string>& warnin
     if (newest < run.last.value_or(kNoHorizon) && !view_.up(Role::frontend).empty() &&
         (modules_.empty() || is_silent(lead_))) {
       warnings.push_back(
-          is_track(id) ? fmt::format("no train is coming from {}, so the run lacks it", detector_.name)
-          : fmt::format("no train has come since {}, and the run waits for the next", raw(newest)));
+          is_track(id)
+              ? fmt::format("no train is coming from {}, so the run lacks it", detector_.name)
+              : fmt::format("no train has come since {}, and the run waits for the next",
+                            raw(newest)));
     }
   }
   for (const Module& module : modules_) {

@@ -15,15 +15,15 @@ constexpr Duration kOldestSignOfLife = 1200ms;
 
 // Its pieces stay on storage.
 Verdict given_up(const Verdict& saved, RunId dark) {
-  return {
-      .train = saved.train,
-      .outcome = Outcome::lost,
-      .reason = Reason::given_up,
-      .detail = fmt::format("too few copies of dark run {}'s constants were in reach", run_number(dark)),
-      .triggered_at = saved.triggered_at,
-      .time_quality = saved.time_quality,
-      .more_on = saved.layout.nodes(),
-      .block = {saved.block.count, saved.block.trains}};
+  return {.train = saved.train,
+          .outcome = Outcome::lost,
+          .reason = Reason::given_up,
+          .detail = fmt::format("too few copies of dark run {}'s constants were in reach",
+                                run_number(dark)),
+          .triggered_at = saved.triggered_at,
+          .time_quality = saved.time_quality,
+          .more_on = saved.layout.nodes(),
+          .block = {saved.block.count, saved.block.trains}};
 }
 
 }  // namespace
@@ -78,7 +78,8 @@ std::optional<std::string> ConstantsGate::wait_of(const Run& run) {
   const Duration waited = host_.now() - barred_since_.at(run.id);
   if (waited < kTellOfWaitAfter) return std::nullopt;
   return fmt::format("{}, because too few copies of dark run {}'s constants are in reach{}",
-                     list_storage(shortfall_of(run).value().awaited), run_number(run.settings.dark_run),
+                     list_storage(shortfall_of(run).value().awaited),
+                     run_number(run.settings.dark_run),
                      waited > config_.recovery.patience ? kAdviceToGiveUp : "");
 }
 

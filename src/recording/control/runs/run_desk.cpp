@@ -50,7 +50,8 @@ bool is_newly_cut_off(const HallView& view) {
 bool is_measured(const Catalog& catalog, const TuningRequest& request, WallTime now) {
   return std::ranges::any_of(catalog.open_runs(request.detector), [&](RunId id) {
     const Run& run = *catalog.find(id);
-    return !run.settings.dark && (!run.last || request.from.value_or(newest_train(run, now)) <= *run.last);
+    return !run.settings.dark &&
+           (!run.last || request.from.value_or(newest_train(run, now)) <= *run.last);
   });
 }
 
@@ -67,7 +68,8 @@ bool RunDesk::on_message(NodeId from, const Message& message) {
   } else if (const auto* ask = std::get_if<ConstantsRequest>(&message)) {
     // A dark run that is not in use is loaded by nobody.
     const Run* asked = keeper_.catalog().find(ask->dark_run);
-    const DetectorView* its = asked == nullptr ? nullptr : views_.find(asked->settings.shape.detector);
+    const DetectorView* its =
+        asked == nullptr ? nullptr : views_.find(asked->settings.shape.detector);
     const std::optional<Objection> loading =
         its != nullptr && dark_in_use(keeper_.catalog(), its->config.detector.shape) == asked
             ? wait_for_loading(its->view, ask->dark_run)
@@ -171,8 +173,7 @@ std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
     make_room_for(devices_->bytes_per_train(), settings);
   }
   const std::optional<Objection> objection =
-      keeper_.writable() ? plan.objection()
-                         : Objection{Objection::Kind::passing, kNoQuorum};
+      keeper_.writable() ? plan.objection() : Objection{Objection::Kind::passing, kNoQuorum};
   const auto heed = [&](const Objection& it) -> std::optional<Reply> {
     const bool may_pass = it.kind >= Objection::Kind::passing && !waited;
     if (may_pass || !request.in_doubt.empty()) return std::nullopt;
@@ -180,7 +181,8 @@ std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
     return Reply{id, is_final ? Result::bad_request : Result::refused, {}, it.cause};
   };
 
-  if (objection && !(objection->kind == Objection::Kind::advisory && waited)) return heed(*objection);
+  if (objection && !(objection->kind == Objection::Kind::advisory && waited))
+    return heed(*objection);
   if (!newest_archived_ && host_.now() - request.received < kWaitForArchive) return std::nullopt;
   // The front-ends' buffers make up for a part of the time that word of the run takes.
   const std::optional<Duration> delay = time_to_reach_frontends(id, request);
@@ -193,8 +195,9 @@ std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
   if (const auto misfit = plan.begin(first, view_.hall_time() + lead)) return heed(*misfit);
   std::optional<TrainId> last;
   if (start.trains) last = first + (*start.trains - 1) * settings.beat.step;
-  propose(request, {StartRun{id, settings, first, last, tuning_horizon(settings.beat, first), true,
-                             newest_archived_.value_or(RunId{}), start.sources, is_queued, plan.further()}});
+  propose(request,
+          {StartRun{id, settings, first, last, tuning_horizon(settings.beat, first), true,
+                    newest_archived_.value_or(RunId{}), start.sources, is_queued, plan.further()}});
   return std::nullopt;
 }
 

@@ -90,9 +90,11 @@ std::optional<Objection> RunPlan::object_to_list() const {
   for (const FurtherDetector& further : hall.further) {
     const std::string& name = further.detector.name;
     if (std::ranges::count(request_.detectors, name, &DetectorRequest::name) +
-            std::ranges::count(request_.left_out, name) != 1) {
-      return Objection{Objection::Kind::for_now,
-                       fmt::format("the hall has the detector {}, and this configuration does not", name)};
+            std::ranges::count(request_.left_out, name) !=
+        1) {
+      return Objection{
+          Objection::Kind::for_now,
+          fmt::format("the hall has the detector {}, and this configuration does not", name)};
     }
   }
   return std::nullopt;
@@ -106,7 +108,8 @@ std::optional<Objection> RunPlan::objection() const {
   for (std::size_t part = 1; part < settings_.size(); ++part) {
     const auto& [config, view] = *detectors_[part];
     const auto own = object_to_further(config, catalog_, view, settings_[part], requests_[part]);
-    if (own && (!gravest || own->kind < gravest->kind)) gravest = of_detector(settings_[part], *own);
+    if (own && (!gravest || own->kind < gravest->kind))
+      gravest = of_detector(settings_[part], *own);
   }
   return gravest;
 }
@@ -157,7 +160,8 @@ std::optional<Objection> RunPlan::object_to_ids(std::size_t part, TrainId first)
   const bool are_counted = own.identified_by == IdentifiedBy::frame_number ||
                            main.identified_by == IdentifiedBy::frame_number;
   const Duration apart = time_of(own.beat, first) - time_of(main.beat, first);
-  if (abs(apart) <= (are_counted ? detector.arrivals_within() : detector.buffer)) return std::nullopt;
+  if (abs(apart) <= (are_counted ? detector.arrivals_within() : detector.buffer))
+    return std::nullopt;
   return Objection{
       Objection::Kind::passing,
       fmt::format("its train IDs come {:.3g} s {} than those of {}, so a train might mix two "

@@ -54,8 +54,9 @@ std::optional<Objection> lack_of_statements(const Config& config, const Catalog&
   }
   const Tuning& newest = catalog.newest_tuning(settings.shape.detector);
   if (const auto options = untuned(newest, keep); !options.empty()) {
-    steps.push_back(fmt::format("run `trainline tune {}{}`", fmt::join(options, " "),
-                                config.detector_number == 0 ? "" : " --detector " + config.detector.name));
+    steps.push_back(
+        fmt::format("run `trainline tune {}{}`", fmt::join(options, " "),
+                    config.detector_number == 0 ? "" : " --detector " + config.detector.name));
   }
   if (!steps.empty()) {
     return Objection{Objection::Kind::for_now,
@@ -66,7 +67,9 @@ std::optional<Objection> lack_of_statements(const Config& config, const Catalog&
   if (settings.is_armed()) return std::nullopt;  // It begins with the newest tuning.
   // The run begins with this train or a later one, and each tuning keeps what was stated before it.
   const TrainId next = settings.beat.train_at(view.hall_time()) + settings.beat.step;
-  if (untuned(catalog.tuning_at(next, tuning_horizon(settings.beat, next), settings.shape.detector), keep).empty()) {
+  if (untuned(catalog.tuning_at(next, tuning_horizon(settings.beat, next), settings.shape.detector),
+              keep)
+          .empty()) {
     return std::nullopt;
   }
   return Objection{Objection::Kind::passing,

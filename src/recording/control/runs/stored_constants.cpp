@@ -132,7 +132,8 @@ void ConstantsWatch::on_tick(bool coordinates) {
            meets_floor(catalog.rule_for(part.settings), view_.working_storage()) &&
            loss_of_constants(catalog, view_, part.settings);
   };
-  const std::vector<RunId> parts = queue.empty() ? std::vector<RunId>{} : with_tracks(*queue.front());
+  const std::vector<RunId> parts =
+      queue.empty() ? std::vector<RunId>{} : with_tracks(*queue.front());
   const auto missing = std::ranges::find_if(parts, misses_them);
   if (missing == parts.end()) return missed_since_.reset();
   const Run* run = catalog.find(*missing);

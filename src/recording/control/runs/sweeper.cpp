@@ -99,14 +99,16 @@ void Sweeper::on_tick(bool is_coordinator) {
     return;
   }
 
-  if (is_coordinator && config_.detector_number == 0) suppliers_.add_warnings(keeper_.catalog(), warnings_);
+  if (is_coordinator && config_.detector_number == 0)
+    suppliers_.add_warnings(keeper_.catalog(), warnings_);
   std::map<RangeKey, std::vector<Orphan>> due;
   const Instant heard_enough = heard_enough_until();
   for (const RunId id : keeper_.catalog().open_runs_and_tracks()) {
     const Run& run = *keeper_.catalog().find(id);
     if (!sweeps(run) || (!is_coordinator && !run.settings.source)) continue;
-    std::vector<Orphan> orphans =
-        run.settings.source ? suppliers_.find_orphans(keeper_.catalog(), run) : orphans_.find(run, *keeper_.catalog().find(main_of(id)));
+    std::vector<Orphan> orphans = run.settings.source
+                                      ? suppliers_.find_orphans(keeper_.catalog(), run)
+                                      : orphans_.find(run, *keeper_.catalog().find(main_of(id)));
     for (const Orphan& orphan : orphans) {
       orphaned_.insert(*orphaned_before.try_emplace({id, orphan.train}, swept_).first);
     }
@@ -147,7 +149,9 @@ void Sweeper::on_tick(bool is_coordinator) {
 // The main detector's sweeper also takes the tracks of detectors that have left the hall.
 bool Sweeper::sweeps(const Run& run) const {
   const DetectorId detector = run.settings.shape.detector;
-  const auto has_it = [&](const FurtherDetector& it) { return it.detector.shape.detector == detector; };
+  const auto has_it = [&](const FurtherDetector& it) {
+    return it.detector.shape.detector == detector;
+  };
   return config_.detector_number == 0 ? std::ranges::none_of(config_.further, has_it)
                                       : detector == config_.detector.shape.detector;
 }
@@ -228,7 +232,8 @@ std::optional<TrainId> Sweeper::earlier_end(const Run& run,
   const TrainId last =
       std::min(beat.train_at(view_.hall_time()),
                std::max(stored, beat.train_at(went_down + config_.recovery.patience)));
-  if (run.last && *run.last <= std::max(last, earliest_end(keeper_.catalog(), run))) return std::nullopt;
+  if (run.last && *run.last <= std::max(last, earliest_end(keeper_.catalog(), run)))
+    return std::nullopt;
   return last;
 }
 

@@ -29,7 +29,12 @@ class Sweeper {
   // It sweeps for the detector of `config` and `view`, and with the main one for programs too.
   Sweeper(Host& host, const Config& config, const HallView& view, const HallView& whole,
           CatalogKeeper& keeper)
-      : host_(host), config_(config), view_(view), whole_(whole), keeper_(keeper), surveyor_(host) {}
+      : host_(host),
+        config_(config),
+        view_(view),
+        whole_(whole),
+        keeper_(keeper),
+        surveyor_(host) {}
 
   bool on_message(NodeId from, const Message& message) {
     return surveyor_.on_message(from, message);

@@ -40,7 +40,8 @@ Duration ClockedSource::on_tick() {
   read_next();
   if (demand_->windows.empty()) return Duration::max();
   const WallTime now = hall_time();
-  const TrainId next = group_.end_up_to(detector_.beat.train_at(now)) + group_.trains() * detector_.beat.step;
+  const TrainId next =
+      group_.end_up_to(detector_.beat.train_at(now)) + group_.trains() * detector_.beat.step;
   return detector_.beat.trigger_of(next) - now;
 }
 

@@ -350,7 +350,9 @@ std::vector<std::string> Digitizer::warnings() {
 }
 
 void Digitizer::state_demand() {
-  std::erase_if(shares_, [&](const auto& it) { return !catalog_.open_runs(detector_.shape.detector).contains(it.first); });
+  std::erase_if(shares_, [&](const auto& it) {
+    return !catalog_.open_runs(detector_.shape.detector).contains(it.first);
+  });
   demand_.windows.clear();
   for (const RunId id : catalog_.open_runs(detector_.shape.detector)) {
     const Run& run = *catalog_.find(id);
@@ -691,8 +693,8 @@ std::set<TrainKey> Digitizer::on_their_way() const {
 
 bool Digitizer::lacks(TrainKey train) const {
   const auto known = cutter_.standing_of(train);
-  return catalog_.open_runs(detector_.shape.detector).contains(train.run) && !catalog_.is_closed(train) &&
-         !is_on_its_way(train) && (!known || known->may_still_come());
+  return catalog_.open_runs(detector_.shape.detector).contains(train.run) &&
+         !catalog_.is_closed(train) && !is_on_its_way(train) && (!known || known->may_still_come());
 }
 
 void Digitizer::note_fault(TrainId train, std::string_view cause) {

@@ -65,7 +65,8 @@ std::vector<SeriesIntake::Placed> SeriesIntake::advance(Source& source, std::siz
 
 Duration SeriesIntake::rest() const {
   if (can_take_more_) return {};
-  return catalog_.open_runs(detector_.shape.detector).empty() && is_drained_ ? kLookBetweenRunsEvery : kLookEvery;
+  return catalog_.open_runs(detector_.shape.detector).empty() && is_drained_ ? kLookBetweenRunsEvery
+                                                                             : kLookEvery;
 }
 
 void SeriesIntake::take_messages(Source& source, Now now) {
@@ -118,8 +119,9 @@ SeriesIntake::Heard& SeriesIntake::heard(const std::string& id) {
   if (series_.size() >= kMostSeries) {
     // Strays go first, and the series of an open run last.
     series_.erase(std::ranges::min_element(series_, {}, [&](const Heard& it) {
-      const bool is_needed = (it.run && catalog_.open_runs(detector_.shape.detector).contains(*it.run)) ||
-                             (offer_ && offer_->series.id == id_of(it));
+      const bool is_needed =
+          (it.run && catalog_.open_runs(detector_.shape.detector).contains(*it.run)) ||
+          (offer_ && offer_->series.id == id_of(it));
       return std::pair(is_needed, it.is_seen_from_start && !it.ended);
     }));
   }
@@ -208,7 +210,9 @@ void SeriesIntake::keep_out(SeriesImage image) {
 }
 
 void SeriesIntake::find_progress() {
-  std::erase_if(reaches_, [&](const auto& it) { return !catalog_.open_runs(detector_.shape.detector).contains(it.first); });
+  std::erase_if(reaches_, [&](const auto& it) {
+    return !catalog_.open_runs(detector_.shape.detector).contains(it.first);
+  });
   progress_.clear();
   for (const Run* run : armed_runs()) {
     RunProgress& progress = progress_[run->id];

@@ -36,7 +36,8 @@ void ConstantsLoader::on_tick(RunId also) {
         set.modules.push_back({{constants_key(id, module), dark->constants.at(module).digest}, {}});
       }
     }
-    if (catalog_.open_runs(shape_.detector).empty() && host_.now() - set.demanded_at > kKeepDemanded) {
+    if (catalog_.open_runs(shape_.detector).empty() &&
+        host_.now() - set.demanded_at > kKeepDemanded) {
       drop_demanded(set);
     }
   }
