@@ -14,6 +14,7 @@
 #include "frontend/readout/clocked_source.h"
 #include "protocol/detector_node.h"
 #include "sim/drains.h"
+#include "sim/restarts.h"
 #include "sim/show.h"
 #include "sim/verdict_judge.h"
 #include "storage/storage.h"
@@ -122,7 +123,7 @@ std::unique_ptr<Node> Hall::make_node(Process& process) {
         std::unique_ptr<Source> source = plan.source_for ? plan.source_for(process) : nullptr;
         Module& module =
             view.detector_number == 0 ? modules[index] : further_modules_.at(process.self());
-        if (!source) source = std::make_unique<ClockedSource>(process, view.detector, module);
+        if (!source) source = std::make_unique<ClockedSource>(process, view.detector, module, std::exchange(process.machine().source_went_on, false));
         return std::make_unique<Frontend>(host, view,
                                           Feed{std::move(source), [&process](Action task) {
                                                  process.after({}, std::move(task));
@@ -135,7 +136,7 @@ std::unique_ptr<Node> Hall::make_node(Process& process) {
       });
     case Role::storage:
       disks[index].remount();
-      return with_duties(process, std::make_unique<Storage>(process, config, disks[index]));
+      return std::make_unique<Storage>(process, config, disks[index]);
     case Role::control:
       return std::make_unique<Control>(process, config, log.member_for(process),
                                        control_disks[index]);
@@ -171,7 +172,10 @@ void Hall::start(NodeId node) {
   Process::acting = host.process = &process;
   host.powered = true;
   network.on_started(process);
-  process.run(make_node(process));
+  std::unique_ptr<Node> role = make_node(process);
+  if (node.role != Role::client) role = with_leave_taking(*this, process, std::move(role));
+  if (node.role == Role::storage) role = with_duties(process, std::move(role));
+  process.run(std::move(role));
 }
 
 void Hall::crash(NodeId node) {

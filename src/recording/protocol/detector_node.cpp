@@ -24,6 +24,8 @@ class DetectorHost final : public Host {
   }
   [[nodiscard]] bool linked(NodeId peer) const override { return host_.linked(real(peer)); }
   [[nodiscard]] Path path_from(NodeId peer) const override { return host_.path_from(real(peer)); }
+  Duration lag_of(NodeId peer) override { return host_.lag_of(real(peer)); }
+  Duration usual_lag() override { return host_.usual_lag(); }
   void limit_window(NodeId peer, std::size_t bytes) override {
     host_.limit_window(real(peer), bytes);
   }

@@ -70,12 +70,12 @@ Session::Step await_constants_step(Session& session, const StartRequest& request
   return [&session, request, awaited = std::optional<RunId>(),
           until = session.host().now() + kLongestWaitForConstants]() mutable {
     const Run* dark = dark_to_await(session.catalog(), session.config().detector.shape,
-                                    request.dark, request.processing, request.keep);
+                                    request.dark, request.processing, request.goes_by_photons());
     for (const DetectorRequest& it : request.detectors) {
       const std::optional<unsigned> number = session.config().number_of(it.name);
       if (dark != nullptr || !number) continue;
       dark = dark_to_await(session.catalog(), session.config().detector_numbered(*number).shape,
-                           request.dark, it.processing, it.keep);
+                           request.dark, it.processing, it.processing == Processing::photons || it.keep != Keep::all);
     }
     const bool waits = dark != nullptr && session.host().now() < until &&
                        session.cut_off_for() < kLongestOutage &&

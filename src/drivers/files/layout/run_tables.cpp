@@ -360,7 +360,7 @@ fs::path export_readings(const fs::path& folder, const Run& run,
 
 fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerSpill& ledger,
                        std::uint32_t sequence, TableForm& form,
-                       const std::vector<ListedStep>& steps) {
+                       const std::vector<ListedStep>& steps, const CurveTable& curves) {
   const std::string further = is_track(run.id) ? run.settings.detector_name : "";
   std::vector<ExdfSource> sources{{"INSTRUMENT", ledger_source_of(further)},
                                   {"INSTRUMENT", results_source_of(further)}};
@@ -381,6 +381,7 @@ fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerSpill
       if (!is_track(run.id)) write_steps(file, steps);
     }
     write_results(create_group(file, "INSTRUMENT/" + sources.back().name), run, rows, slab, form);
+    if (are_last && run.settings.integration) curves.write(file, run);
   };
   return write_table(folder / ledger_file_name({run.id, sequence}, run.settings.processing), run,
                      sequence, ledger, sources, write_rows);

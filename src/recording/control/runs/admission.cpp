@@ -217,6 +217,7 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
                        .labels = request.labels,
                        .protection = protection_for_new_runs(config, catalog)};
   settings.audited_per_million = request.audited_per_million;
+  settings.integration = request.integration;
   settings.tracks = static_cast<std::uint8_t>(request.sources.size() + request.detectors.size());
   if (config.hall.block_trains > 1 && request.dark) {
     settings.trains_per_file = std::min(settings.trains_per_file, kMostTrainsPerFile);
@@ -252,6 +253,10 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
   }
   if (const auto fault = fault_in(settings.labels)) return Objection{final, *fault};
   if (auto objection = misfit_of_shape(config, settings, request)) return objection;
+  if (settings.integration && !settings.integration->fits(settings.shape)) {
+    return Objection{final,
+                     "the bins of I(q) do not fit the detector that the hall was started with"};
+  }
   if (auto step = clocks_stepped_back(catalog, view)) return Objection{for_now, std::move(*step)};
   const Beam beam(config, view);
   if (std::string cause = beam.hindrance(); !cause.empty()) {

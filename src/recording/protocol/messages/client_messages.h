@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/binning.h"
 #include "base/source_spec.h"
 #include "catalog/run.h"
 
@@ -37,7 +38,12 @@ struct StartRequest {
   std::vector<std::string> left_out;   // The names of that file's other sources.
   bool may_queue = false;              // Behind the runs that have triggers to come.
   std::optional<TrainId> first_train;  // Of an armed run.
+  std::optional<Binning> integration;
   std::vector<DetectorRequest> detectors;
+
+  [[nodiscard]] bool goes_by_photons() const {
+    return processing == Processing::photons || keep != Keep::all || integration;
+  }
 };
 
 struct StopRequest {
@@ -79,6 +85,12 @@ struct Reply {
 
 // The node reads the hall's nodes and hosts from its file again. Its status tells the outcome.
 struct ReloadRequest {};
+
+// The node hands its work over and starts afresh, if it is still the process whose status gave this
+// "life". Its status tells the outcome.
+struct RestartRequest {
+  std::uint64_t life = 0;
+};
 
 // An operator's order to a node. A storage node passes it on to the builders.
 struct Drain {
