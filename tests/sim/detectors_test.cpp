@@ -226,6 +226,32 @@ TEST_P(DetectorWithIds, EndsAloneIfItsIdsGoBack) {
   EXPECT_EQ(both.run.lacking_required, 100 - both.track.tally.complete);
 }
 
+TEST_P(Detectors, ARunEndsThoughOnlyAFurtherOneGetsToItsLastTrain) {
+  Plan plan = with_a_second_detector();
+  DetectorConfig& main = plan.config.detector;
+  main.source = DetectorConfig::Source::udp;
+  main.shape.frames = 1;
+  const auto detector = std::make_shared<Jungfrau>(world, main, Jungfrau::Options{});
+  detector->next_id = raw(main.beat.train_at(world.wall()));
+  plan.source_for = [detector](Process& frontend) {
+    return detector_of(frontend.self()) == 0 ? detector->source_for(frontend) : nullptr;
+  };
+  Hall& hall = open(std::move(plan));
+  hall.wait(2s);
+  for (const unsigned trains : {40, 41}) {
+    const Both both = start_both(hall, {.trains = trains});
+    until([&] { return both.run.tally.complete >= 5; });
+    detector->is_on = false;
+    finish(both);
+    EXPECT_EQ(both.run.end_cause, EndCause::ids_stopped);
+    EXPECT_EQ(both.track.tally.complete, both.track.tally.total());
+    EXPECT_GE(both.track.tally.complete, 20);
+    detector->next_id = raw(hall.config.detector.beat.train_at(world.wall()));
+    detector->is_on = true;
+    hall.wait(2s);
+  }
+}
+
 TEST_P(Detectors, OneThatNumbersItsImagesBeginsTheRunAtItsFirstTrain) {
   Plan plan = with_a_second_detector();
   DetectorConfig& second = plan.config.further.front().detector;

@@ -34,6 +34,13 @@ bool may_depend_on(const Run& run, unsigned node) {
          std::ranges::any_of(run.verdicts | std::views::values, lies_on_it);
 }
 
+// With those that wait only for a further detector.
+std::size_t count_open_runs(const Catalog& catalog) {
+  std::set<RunId> runs;
+  for (const RunId id : catalog.open_runs_of_all_detectors()) runs.insert(main_of(id));
+  return runs.size();
+}
+
 }  // namespace
 
 Control::Control(Host& host, const Config& config, ReplicatedLog& log, CatalogFile& file,
@@ -229,7 +236,7 @@ void Control::describe(nlohmann::json& status) {
        {"lost_trains", counted_.lost},
        {"streams", streams_.workers()},
        {"runs", std::ranges::count_if(catalog.runs() | std::views::keys, std::not_fn(is_track))},
-       {"open_runs", catalog.open_runs().size()}});
+       {"open_runs", count_open_runs(catalog)}});
   room_.describe(status, is_coordinator() && !exports_.keeps_room());
   exports_.describe(status);
 }

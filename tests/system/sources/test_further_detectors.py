@@ -85,6 +85,14 @@ def test_two_detectors_have_their_own_constants_and_tuning_and_share_one_folder(
     hits = science.record(hall, 4, "--keep", f"{SECOND}=hits")
     assert (hits["keep"], hits["sources"][SECOND]["keep"]) == ("all", "hits")
 
+    with h5py.File(tmp_path / "gains.h5", "w") as file:
+        file["gain"] = np.full((2, 1, *ITS_FRAME[1:]), 66.0)
+    imported = hall.cli("constants", "import", tmp_path / "gains.h5", "--detector", SECOND).one()
+    renewed = science.record(hall, 2)
+    assert renewed["dark_run"] == dark["run"]
+    assert renewed["sources"][SECOND]["dark_run"] == imported["dark_run"] != dark["run"]
+
+    hall.cli("run", "delete", imported["dark_run"], "--yes").ok()
     hall.cli("run", "delete", dark["run"], "--yes").ok()
     hall.cli("down").ok()
     stores = [hall.folders[node] for node in hall.spec.nodes("storage")]

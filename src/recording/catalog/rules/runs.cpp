@@ -140,9 +140,12 @@ bool Catalog::execute(const WithdrawStart& command) {
 
 bool Catalog::execute(const StopRun& command) {
   Run* run = live_run(command.run);
-  if (run == nullptr || run->settings.source ||
-      !lower_end(*run, std::max(command.last, earliest_end(*this, *run)), command.cause)) {
-    return false;
+  if (run == nullptr || run->settings.source) return false;
+  if (!lower_end(*run, std::max(command.last, earliest_end(*this, *run)), command.cause)) {
+    // Even if a further detector has had the last train, the main one must not be awaited for ever.
+    const bool is_held = std::max(command.last, run->newest_decided) < run->last;
+    if (!is_held || run->end_cause != EndCause::none) return false;
+    run->end_cause = command.cause;
   }
   for (const RunId id : track_ids(*run)) {
     lower_end(state_.runs.at(id), run->last.value(), command.cause);
