@@ -123,7 +123,10 @@ std::unique_ptr<Node> Hall::make_node(Process& process) {
         std::unique_ptr<Source> source = plan.source_for ? plan.source_for(process) : nullptr;
         Module& module =
             view.detector_number == 0 ? modules[index] : further_modules_.at(process.self());
-        if (!source) source = std::make_unique<ClockedSource>(process, view.detector, module, std::exchange(process.machine().source_went_on, false));
+        if (!source)
+          source = std::make_unique<ClockedSource>(
+              process, view.detector, module,
+              std::exchange(process.machine().source_went_on, false));
         return std::make_unique<Frontend>(host, view,
                                           Feed{std::move(source), [&process](Action task) {
                                                  process.after({}, std::move(task));

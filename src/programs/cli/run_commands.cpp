@@ -269,7 +269,8 @@ void add_start(Commands& commands) {
              {Processing::raw, Processing::offset, Processing::photons}, processing_name,
              request.processing, request.processing_of);
   add_choice(command, "--keep", "Which frames to store (default: all)",
-             {Keep::all, Keep::hits, Keep::spots, Keep::none}, keep_name, request.keep, request.keep_of);
+             {Keep::all, Keep::hits, Keep::spots, Keep::none}, keep_name, request.keep,
+             request.keep_of);
   add_integration(command, request.integration);
   command
       .add_option("--also-keep", request.also_keep,

@@ -117,7 +117,8 @@ void Frontend::describe(nlohmann::json& status) {
                  {"sent_bytes", sent_bytes_},
                  {"source_cpu_s", digitizer_.source_cpu_seconds()}});
   status["source_keeps"] = config_.detector.keeps_trains_in_restart();
-  if (!mirror_.catalog().open_runs(config_.detector.shape.detector).empty()) status["unsaved_s"] = to_seconds(unsaved_for());
+  if (!mirror_.catalog().open_runs(config_.detector.shape.detector).empty())
+    status["unsaved_s"] = to_seconds(unsaved_for());
   for (const auto& [name, number] : digitizer_.source_figures().numbers) status[name] = number;
   if (const SeriesIntake* series = digitizer_.series()) {
     status["images_kept_out"] = series->images_kept_out();

@@ -75,7 +75,8 @@ Session::Step await_constants_step(Session& session, const StartRequest& request
       const std::optional<unsigned> number = session.config().number_of(it.name);
       if (dark != nullptr || !number) continue;
       dark = dark_to_await(session.catalog(), session.config().detector_numbered(*number).shape,
-                           request.dark, it.processing, it.processing == Processing::photons || it.keep != Keep::all);
+                           request.dark, it.processing,
+                           it.processing == Processing::photons || it.keep != Keep::all);
     }
     const bool waits = dark != nullptr && session.host().now() < until &&
                        session.cut_off_for() < kLongestOutage &&

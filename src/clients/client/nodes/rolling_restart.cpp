@@ -79,7 +79,8 @@ class Sight {
   [[nodiscard]] std::vector<unsigned> others_at_work(NodeId node) const {
     std::vector<unsigned> others;
     for (const NodeStatus& it : statuses_) {
-      if (it.node.role == node.role && detector_of(it.node) == detector_of(node) && it.node != node && is_at_work(it)) {
+      if (it.node.role == node.role && detector_of(it.node) == detector_of(node) &&
+          it.node != node && is_at_work(it)) {
         others.push_back(it.node.index);
       }
     }

@@ -109,8 +109,7 @@ bool Catalog::has_its_constants(const RunSettings& settings, bool checks_renewal
   }
   return !settings.dark || !checks_renewal ||
          (settings.dark_run == dark_to_renew(*this, settings.shape) &&
-          dark_to_await(*this, settings.shape, true, settings.processing, false) ==
-              nullptr);
+          dark_to_await(*this, settings.shape, true, settings.processing, false) == nullptr);
 }
 
 Run& Catalog::add_run(std::uint64_t request, const RunSettings& settings, TrainId first,
