@@ -116,7 +116,9 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                frontends_,
                progress_,
                {host, timer_, storage_, log_, config},
+               strain_,
                analyst_,
+               desk_,
                compute_,
                recent_,
                [this] { return mirror_.in_contact(); },
@@ -154,6 +156,7 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
     grant();
   } else if (from.role == Role::storage) {
     storage_.heard_from(from.index);
+    if (constants_.lender().on_message(from, message)) return;
     if (const auto* pull = std::get_if<PiecePull>(&message)) {
       progress_.note({pull->key.range.run, pull->key.train}, host_.now());
       timer_.on_pull(from.index, *pull);
@@ -185,6 +188,7 @@ void Builder::on_link(NodeId peer, bool up) {
   mirror_.on_link(peer, up);
   receiver_.on_link(peer, up);
   reader_.on_link(peer, up);
+  constants_.lender().on_link(peer, up);
   sender_.on_link(peer, up);
   recent_.on_link(peer, up);
   if (peer.role == Role::client && !up) desk_.on_unlinked(peer);
@@ -217,6 +221,7 @@ Duration Builder::on_tick() {
   mirror_.on_tick();
   receiver_.on_tick();
   reader_.on_tick();
+  constants_.keep_for_others(modules_kept_by(host_.self().index, config_.hall.builders, modules()));
   constants_.on_tick();
   desk_.on_tick();
   analyst_.on_tick();
@@ -226,6 +231,7 @@ Duration Builder::on_tick() {
   meter_.on_tick();
   timer_.on_tick();
   verdicts_.on_tick();
+  note_strain();
   tend_attempts();
   if (host_.now() - claimed_ >= context_.times.renewal) send_claims();
   if (mirror_.catalog().open_runs(config_.detector.shape.detector).empty()) analyst_.rest();
@@ -237,6 +243,16 @@ Duration Builder::on_tick() {
   admission_.on_tick(kTick);
   grant();
   return kTick;
+}
+
+void Builder::note_strain() {
+  strain_.is_over_memory =
+      attempts_.all().size() > 1 && attempts_.load().reserved > config_.hall.builder_memory_bytes;
+  for (const TrainKey train : attempts_.heads()) {
+    const Attempt& attempt = attempts_.all().at(train).attempt;
+    if (attempt.is_standby() || attempt.waited() <= config_.detector.buffer / 2) continue;
+    strain_.storage_lags_until = host_.now() + config_.detector.buffer;
+  }
 }
 
 void Builder::tend_attempts() {
@@ -569,7 +585,7 @@ void Builder::send_claims(std::optional<TrainKey> only) {
 
 void Builder::grant() {
   grants_.grant([this](NodeId sender, const Grant<PullKey>& grant) {
-    host_.send(sender, Pull{grant.key.train, grant.offset, grant.size});
+    host_.send(sender, attempts_.all().at(grant.key.train).attempt.pull_for(sender.index, grant));
   });
 }
 
