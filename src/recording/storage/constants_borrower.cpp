@@ -17,11 +17,14 @@ void ConstantsBorrower::borrow(const PieceInfo& wanted, Done done) {
   loan.waiting.push_back(std::move(done));
   if (!is_new) return;
   const unsigned module = wanted.key.part.index;
-  const unsigned builders = config_.hall.builders;
-  loan.lenders.push_back(frontend_node(module));
-  for (unsigned builder = 0; builder < builders; ++builder) {
-    if (modules_kept_by(builder, builders, config_.detector.shape.modules).contains(module)) {
-      loan.lenders.push_back(builder_node(builder));
+  // The nodes of another detector say at once that they lack them.
+  for (unsigned detector = 0; detector < config_.detectors(); ++detector) {
+    const unsigned builders = config_.count(Role::builder, detector);
+    const unsigned modules = config_.count(Role::frontend, detector);
+    loan.lenders.push_back(within_hall(frontend_node(module), detector));
+    for (unsigned builder = 0; builder < builders; ++builder) {
+      if (!modules_kept_by(builder, builders, modules).contains(module)) continue;
+      loan.lenders.push_back(within_hall(builder_node(builder), detector));
     }
   }
   ask(wanted.key);
