@@ -120,7 +120,7 @@ Fault Schedule::draw(std::optional<NodeId> target, Duration lasts) {
   if (roll < 10 && !persists_) return on_hall();
   if (roll < 13) {
     const auto kind = static_cast<Glitch::Kind>(random_.below(raw(Glitch::Kind::id_jump) + 1));
-    return glitch(hall_, any(Role::frontend).index, kind);
+    return glitch(hall_, any(Role::frontend).index % kNodesPerDetector, kind);
   }
   const NodeId node =
       target ? *target
