@@ -21,6 +21,7 @@ void print(std::string_view name, const std::vector<double>& times) {
 void print(const Figures& it, bool every_share) {
   fmt::print("W {:.2f} s, {:.1f} Hz | lost {} partial {}", it.w_s, it.rate_hz, it.lost, it.partial);
   print("saved", it.saved_w);
+  print("entering", it.entering_w);
   print("storing", it.storing_w);
   fmt::print(" | attempts {:.2f} parkings {}", it.attempts, it.parkings);
   if (!it.failure.empty()) return fmt::print(" | FAILED: {}\n", it.failure);

@@ -46,7 +46,8 @@ struct Figures {
   std::uint64_t lost = 0;
   std::uint64_t partial = 0;
   std::vector<double> saved_w;    // From trigger to verdict, for each saved train. Rising.
-  std::vector<double> storing_w;  // Likewise, from the last grant of a fragment.
+  std::vector<double> entering_w;  // Likewise, until the last grant of a fragment,
+  std::vector<double> storing_w;  // and from then on.
   double attempts = 0;            // For a train.
   std::uint64_t parkings = 0;
   // For each byte saved, what front-ends, builders and storage nodes have sent.

@@ -87,10 +87,23 @@ class TurnsTest : public testing::Test {
 
 TEST_F(TurnsTest, AHealthyHallTakesNone) { EXPECT_FALSE(turns()); }
 
-TEST_F(TurnsTest, NorDoesOneWhoseNodesHaveTimeForASecondModule) {
-  speeds.own.fill(speeds.usual = 2.5);
+TEST_F(TurnsTest, NorDoesOneWhoseNodesHardlyNoticeASecondModule) {
+  speeds.own.fill(speeds.usual = 4.5);
   rooms.erase(7);
   EXPECT_FALSE(turns());
+}
+
+TEST_F(TurnsTest, SharesStayEvenThoughANodeSeemsToHaveTimeForASlowOnesModule) {
+  speeds.own.fill(speeds.usual = 3);
+  speeds.slow.insert(7);
+  speeds.own.at(7) = 0.3;
+  record();
+  std::vector<unsigned> pieces(kNodes);
+  for (unsigned number = 0; number < kTrains; ++number) {
+    for (const auto& [part, node] : layout(number).parts(ModuleSet::first(kNodes))) ++pieces[node];
+  }
+  EXPECT_LT(std::ranges::max(pieces), 1.3 * kTrains * 60 / (kNodes - 1));
+  expect_sealed_where_they_land();
 }
 
 TEST_F(TurnsTest, TheModulesOfTwoLostNodesBurdenNoNodeForLong) {

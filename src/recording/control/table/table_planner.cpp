@@ -151,9 +151,17 @@ std::optional<Turns> TablePlanner::turns_instead_of(const StorageTable& whole, c
   const double modules = rule.shape.modules;
   const double share = std::max(std::ceil(modules / rule.storage),
                                 (modules + rows * sizes_in(run).parity) / rule.storage);
-  StorageSpeeds speeds = speeds_in(run, patients, &SpeedEstimate::hopeful, share);
+  // A node shows no more speed than it is asked for. So one that has taken a second module seems
+  // faster than the others, and would keep it for that reason.
+  double managed = share;
+  const StorageSpeeds shown = speeds_in(run, patients, &SpeedEstimate::cautious, share);
+  const StorageSet sound = view_.working_storage() - shown.slow;
+  for (const unsigned node : sound.size() < rule.storage ? sound.members() : std::vector<unsigned>{}) {
+    managed = std::max(managed, std::min(shown.own.at(node), 2 * share));
+  }
+  StorageSpeeds speeds = speeds_in(run, patients, &SpeedEstimate::hopeful, managed);
   // One or two that cannot are left to be relieved, which also names them.
-  std::vector<unsigned> short_of_it = (view_.working_storage() - speeds.slow).members();
+  std::vector<unsigned> short_of_it = sound.members();
   std::erase_if(short_of_it, [&](unsigned node) { return speeds.own.at(node) >= share; });
   if (short_of_it.size() <= kLeftToRelief) {
     for (const unsigned node : short_of_it) speeds.own.at(node) = share;

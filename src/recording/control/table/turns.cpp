@@ -13,6 +13,11 @@ namespace {
 
 constexpr double kBearableStrain = 0.9;
 constexpr double kWorthTheFiles = 1.08;    // Times less strain.
+// A link's measured speed is that of its bursts. So a node that takes another's module beside its
+// own takes turns from far less strain on, if that evens the shares out by much.
+constexpr double kStrainOfAGuest = 0.5;
+constexpr double kFarMoreEven = 1.4;
+constexpr double kEvenEnough = 1.15;  // Times the even strain.
 constexpr double kWorthMoreParity = 1.05;  // Likewise.
 constexpr unsigned kMostStints = 24;       // In a range. The catalog keeps only so many tables.
 constexpr Duration kShortestStint = 200ms;
@@ -68,7 +73,7 @@ class Turns::Rota {
         speeds_(turns.speeds_),
         run_(run),
         places_(places_with(turns.rule_, turns.nodes_, turns.rows_)),
-        level_(std::max(turns.strain_, kBearableStrain)),
+        level_(std::max(turns.strain_, turns.bearable_)),
         slight_(kSlightBacklog * whole_train()),
         first_(first),
         visited_(run.settings.shape.modules) {
@@ -250,7 +255,8 @@ std::optional<Turns> Turns::instead_of(const StorageTable& whole, const RunSetti
   const double strain = speeds.greatest_strain(whole);
   // Among many slow nodes, some are sure to be slower than they seem.
   const double bearable = are_many_slow ? kBearableStrain : 1;
-  if (strain <= bearable || stints_in_range(rule) < 2) return std::nullopt;
+  const bool has_guests = !speeds.slow.empty() || rooms.size() < rule.storage;
+  if (strain <= (has_guests ? kStrainOfAGuest : bearable) || stints_in_range(rule) < 2) return std::nullopt;
   const auto among_all_but = [&](const auto& rests) -> std::optional<Turns> {
     Allowances nodes = rooms;
     std::erase_if(nodes, [&](const auto& it) { return it.second.most <= 0 || rests(it.first); });
@@ -264,7 +270,10 @@ std::optional<Turns> Turns::instead_of(const StorageTable& whole, const RunSetti
         among_all_but([&](unsigned node) { return speeds.is_no_help(node); });
     if (helped && (!turns || helped->strain_ < turns->strain_)) turns = std::move(helped);
   }
-  return turns && kWorthTheFiles * turns->strain_ < strain ? turns : std::nullopt;
+  const double least_gain = strain > bearable ? kWorthTheFiles : kFarMoreEven;
+  if (!turns || least_gain * turns->strain_ >= strain) return std::nullopt;
+  turns->bearable_ = std::min(kBearableStrain, has_guests ? kEvenEnough * turns->strain_ : 1);
+  return turns;
 }
 
 TrainId Turns::next_stint(const Run& run, TrainId after) {

@@ -52,6 +52,7 @@ class Turns {
   Allowances nodes_;
   unsigned rows_ = 0;
   double strain_ = 0;
+  double bearable_ = 0;  // Up to this strain, no node is taken to get a backlog.
 };
 
 }  // namespace trainline
