@@ -201,7 +201,8 @@ class Player {
       if (key.run != run.id || !train.verdict.saved()) continue;
       figures.saved_w.push_back(to_seconds(train.committed - beat().trigger_of(key.train)) /
                                 figures.w_s);
-      figures.entering_w.push_back(to_seconds(pulled_at_.at(key.train) - beat().trigger_of(key.train)) / figures.w_s);
+      figures.entering_w.push_back(
+          to_seconds(pulled_at_.at(key.train) - beat().trigger_of(key.train)) / figures.w_s);
       figures.storing_w.push_back(to_seconds(train.committed - pulled_at_.at(key.train)) /
                                   figures.w_s);
     }

@@ -45,10 +45,10 @@ struct Figures {
   double rate_hz = 0;
   std::uint64_t lost = 0;
   std::uint64_t partial = 0;
-  std::vector<double> saved_w;    // From trigger to verdict, for each saved train. Rising.
+  std::vector<double> saved_w;     // From trigger to verdict, for each saved train. Rising.
   std::vector<double> entering_w;  // Likewise, until the last grant of a fragment,
-  std::vector<double> storing_w;  // and from then on.
-  double attempts = 0;            // For a train.
+  std::vector<double> storing_w;   // and from then on.
+  double attempts = 0;             // For a train.
   std::uint64_t parkings = 0;
   // For each byte saved, what front-ends, builders and storage nodes have sent.
   double from_frontends = 0;

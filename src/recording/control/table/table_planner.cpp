@@ -156,7 +156,8 @@ std::optional<Turns> TablePlanner::turns_instead_of(const StorageTable& whole, c
   double managed = share;
   const StorageSpeeds shown = speeds_in(run, patients, &SpeedEstimate::cautious, share);
   const StorageSet sound = view_.working_storage() - shown.slow;
-  for (const unsigned node : sound.size() < rule.storage ? sound.members() : std::vector<unsigned>{}) {
+  for (const unsigned node :
+       sound.size() < rule.storage ? sound.members() : std::vector<unsigned>{}) {
     managed = std::max(managed, std::min(shown.own.at(node), 2 * share));
   }
   StorageSpeeds speeds = speeds_in(run, patients, &SpeedEstimate::hopeful, managed);

@@ -12,12 +12,12 @@ namespace trainline {
 namespace {
 
 constexpr double kBearableStrain = 0.9;
-constexpr double kWorthTheFiles = 1.08;    // Times less strain.
+constexpr double kWorthTheFiles = 1.08;  // Times less strain.
 // A link's measured speed is that of its bursts. So a node that takes another's module beside its
 // own takes turns from far less strain on, if that evens the shares out by much.
 constexpr double kStrainOfAGuest = 0.5;
 constexpr double kFarMoreEven = 1.4;
-constexpr double kEvenEnough = 1.15;  // Times the even strain.
+constexpr double kEvenEnough = 1.15;       // Times the even strain.
 constexpr double kWorthMoreParity = 1.05;  // Likewise.
 constexpr unsigned kMostStints = 24;       // In a range. The catalog keeps only so many tables.
 constexpr Duration kShortestStint = 200ms;
@@ -256,7 +256,8 @@ std::optional<Turns> Turns::instead_of(const StorageTable& whole, const RunSetti
   // Among many slow nodes, some are sure to be slower than they seem.
   const double bearable = are_many_slow ? kBearableStrain : 1;
   const bool has_guests = !speeds.slow.empty() || rooms.size() < rule.storage;
-  if (strain <= (has_guests ? kStrainOfAGuest : bearable) || stints_in_range(rule) < 2) return std::nullopt;
+  if (strain <= (has_guests ? kStrainOfAGuest : bearable) || stints_in_range(rule) < 2)
+    return std::nullopt;
   const auto among_all_but = [&](const auto& rests) -> std::optional<Turns> {
     Allowances nodes = rooms;
     std::erase_if(nodes, [&](const auto& it) { return it.second.most <= 0 || rests(it.first); });
