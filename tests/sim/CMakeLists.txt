@@ -197,7 +197,7 @@ plant_bug(summaries_of_two_tunings recording/builder/assembly.cpp
 plant_bug(dropped_gap recording/builder/missing_trains.cpp
   "all_.push_back({gap.trains,"
   "if (gap.trains.offset == 0) all_.push_back({gap.trains,"
-  "has no frames of module" --blocks --triggers)
+  "a wrong number of frames" --blocks --triggers)
 plant_bug(slip_inside_a_block recording/builder/block_step.cpp
   "StepCheck found ="
   "StepCheck found = offset != 0 ? StepCheck{evidence.begin()->second.triggered_at, TimeQuality::doubtful, outcome.trains[offset].modules} :"
@@ -206,6 +206,10 @@ plant_bug(untrimmed_block recording/catalog/rules/verdicts.cpp
   "run->closed_in(verdict.train_key(run->id))"
   "run->closed_in({run->id, verdict.train, run->has_verdict(verdict.train) || run->last_of(verdict) > run->last.value_or(kNoHorizon) ? verdict.block.count : 0})"
   "has a second verdict" --blocks --storms)
+plant_bug(gap_read_a_train_late recording/catalog/ledger_row.cpp
+  "!gap.trains.contains(row.offset)"
+  "!gap.trains.contains(row.offset) || row.offset == gap.trains.offset + 1"
+  "other rows than its verdict says" --blocks --triggers)
 plant_bug(adoption_without_gaps recording/protocol/survey/found_block.cpp
   "!(gap.modules & own).empty()"
   "false"

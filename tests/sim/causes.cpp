@@ -11,6 +11,7 @@
 #include "processing/piece.h"
 #include "sim/hall.h"
 #include "sim/show.h"
+#include "sim/true_rows.h"
 
 namespace trainline::sim {
 namespace {
@@ -298,7 +299,7 @@ void Causes::check_status(NodeId builder) {
 }
 
 void Causes::on_verdict(const Run& run, const Verdict& verdict) {
-  for (const LedgerRow& row : rows_of(verdict, run.step())) {
+  for (const LedgerRow& row : true_rows(verdict, run.step())) {
     const ModuleSet missing = ModuleSet::first(run.settings.shape.modules) - row.present();
     check_reason(row.saved() ? "partial" : "lost", run, row.train, missing, row.reason);
     offered_.erase({run.id, row.train});

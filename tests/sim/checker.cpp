@@ -11,11 +11,12 @@
 #include "processing/parity/parity.h"
 #include "sim/programs.h"
 #include "sim/show.h"
+#include "sim/true_rows.h"
 
 namespace trainline::sim {
 
 void count_in(Tally& tally, const Verdict& verdict) {
-  for (const LedgerRow& row : rows_of(verdict, 1)) {
+  for (const LedgerRow& row : true_rows(verdict, 1)) {
     ++(row.outcome == Outcome::complete   ? tally.complete
        : row.saved()                      ? tally.partial
        : row.reason == Reason::no_trigger ? tally.unused
@@ -119,6 +120,12 @@ const LedgerRow* Checker::Train::row(TrainId train) const {
 
 // Each ID of the block has exactly one row from now on: this verdict's, or an earlier one's.
 void Checker::check_rows(const Run& run, const Train& train) {
+  if (const char* what = misreading(train.verdict, run.step())) {
+    return world_.fail("{} is read with {}", show(train.verdict.train_key(run.id)), what);
+  }
+  if (train.verdict.block.count == 0 && train.rows.at(0).outcome != train.verdict.outcome) {
+    return world_.fail("{} misnames its outcome", show(train.verdict.train_key(run.id)));
+  }
   for (std::uint32_t offset = 0; offset < train.verdict.trains(); ++offset) {
     const TrainKey key{run.id, train.verdict.train + offset * run.step()};
     const LedgerRow* row = train.row(key.train);
@@ -132,18 +139,17 @@ void Checker::check_rows(const Run& run, const Train& train) {
     if (run.cell_of(key.train) != run.cell_of(train.verdict.train)) {
       return world_.fail("the block of {} crosses the edge of a cell", show(key));
     }
-    const Outcome outcome = row->good().size() == run.settings.shape.modules ? Outcome::complete
-                            : row->present().empty()                         ? Outcome::lost
-                                                                             : Outcome::partial;
-    if (row->outcome != outcome) world_.fail("{} misnames its outcome", show(key));
-    if ((row->reason == Reason::none) != (outcome == Outcome::complete)) {
-      world_.fail("{} is {}, with the wrong kind of reason", show(key), outcome_name(outcome));
+    if (row->saved() && row->pieces.size() != run.settings.shape.modules) {
+      world_.fail("{} misnames its outcome", show(key));
+    }
+    if ((row->reason == Reason::none) != (row->outcome == Outcome::complete)) {
+      world_.fail("{} is {}, with the wrong kind of reason", show(key), outcome_name(row->outcome));
     }
   }
 }
 
 void Checker::on_verdict(const Run& run, const Verdict& verdict) {
-  Train train{.verdict = verdict, .committed = world_.wall(), .rows = rows_of(verdict, run.step())};
+  Train train{.verdict = verdict, .committed = world_.wall(), .rows = true_rows(verdict, run.step())};
   check_rows(run, train);
   if (world_.failed()) return;
   const auto entry = trains_.emplace(key_of(run.id, verdict), std::move(train)).first;
@@ -166,6 +172,9 @@ void Checker::read_pieces(const Run& run, Train& train) {
     const Piece* piece = any_copy(key, verdict.pieces[module]);
     if (piece == nullptr) return world_.fail("{} was never stored as its verdict says", show(key));
     train.pieces[module] = piece->bytes;
+    if (const char* what = flaw_in_index(verdict, module, piece->bytes)) {
+      return world_.fail("{} has {}", show(key), what);
+    }
   }
   if (const auto& source = run.settings.source) {
     saved_of_sources_.emplace(source->name, verdict.train);

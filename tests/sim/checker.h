@@ -54,7 +54,7 @@ class Checker {
   // More storage nodes are old, or have been written off, than the hall is to survive.
   bool may_forget = false;
   // A node has deleted pieces of the range, of which these were sound.
-  void on_dropped(unsigned node, RangeKey range, const std::vector<PieceKey>& sound);
+  void on_dropped(unsigned node, RangeKey range, const std::vector<PieceInfo>& sound);
   void on_visible(unsigned node, FileKey name, const Disk::File& file);
   std::function<void(const Run&, const Verdict&)> on_decided;
   // What a client was told.

@@ -189,31 +189,38 @@ void Checker::on_loss(const NoteLoss& note) {
   }
 }
 
-void Checker::on_dropped(unsigned node, RangeKey range, const std::vector<PieceKey>& sound) {
+void Checker::on_dropped(unsigned node, RangeKey range, const std::vector<PieceInfo>& sound) {
   const Placement* placement = catalog_.placement(range);
   const auto is_last_copy = [this](const PieceKey& key) {
     return key.part.kind == Part::Kind::module && saved_with(key) != nullptr &&
            holders(key, Count::also_destroyed).empty();
   };
-  if (std::ranges::any_of(sound, is_last_copy)) {
+  if (std::ranges::any_of(sound, is_last_copy, &PieceInfo::key)) {
     if (catalog_.deleted_runs().contains(range.run) && !saved.was_freed(range)) {
       confirmed_.on_deleted(range.run);
     }
     if (placement != nullptr && placement->is_freed()) confirmed_.on_freed(range);
   }
-  for (const PieceKey& key : sound) {
+  std::vector<PieceKey> keys;
+  for (const PieceInfo& piece : sound) {
+    const PieceKey& key = keys.emplace_back(piece.key);
     const Train* own = saved_with(key);
     if (key.part.kind != Part::Kind::module || key.attempt == kTrialAttempt ||
         (own != nullptr && own->verdict.has({key.part})) || deleted_.contains(range.run)) {
       continue;
     }
-    const Train* train = deciding({key.range.run, key.train});
-    const LedgerRow* row = train == nullptr ? nullptr : train->row(key.train);
-    if (row != nullptr && row->saved() && !row->present().contains(key.part.index)) {
-      return world_.fail("storage-{} removes {}, which its partial train lacks", node, show(key));
+    const Run* run = catalog_.find(range.run);
+    for (std::uint32_t at = 0; run != nullptr && at < std::max(piece.block.count, 1U); ++at) {
+      const TrainId id = key.train + at * run->step();
+      const Train* train = deciding({range.run, id});
+      const LedgerRow* row = train == nullptr ? nullptr : train->row(id);
+      if (row != nullptr && row->saved() && !row->present().contains(key.part.index)) {
+        return world_.fail("storage-{} removes {}, which its partial train {} lacks", node,
+                           show(key), raw(id));
+      }
     }
   }
-  saved.on_removed(node, sound);
+  saved.on_removed(node, keys);
   check_range(range);
 }
 

@@ -11,6 +11,7 @@
 #include "processing/piece.h"
 #include "sim/checker.h"
 #include "sim/show.h"
+#include "sim/true_rows.h"
 
 namespace trainline::sim {
 
@@ -55,7 +56,7 @@ const char* flaw_of(const Run& run, FileKey name, const Disk::File& file, const 
   std::vector<TrainId> saved;
   Places due;
   std::set<PieceKey> pieces(file.contents->unlisted.begin(), file.contents->unlisted.end());
-  for (const LedgerRow& row : rows_of(ledger, run.step())) {
+  for (const LedgerRow& row : true_rows(ledger, run.step())) {
     if (row.train < listed.front() || row.train > listed.back() || !row.saved()) continue;
     // Blocks that interleave may lie in two files.
     if (run.settings.has_blocks() && !std::ranges::binary_search(listed, row.train)) continue;
@@ -101,7 +102,7 @@ void Checker::on_visible(unsigned node, FileKey name, const Disk::File& file) {
   LedgerBlock ledger;
   for (const Train* train : trains_of(name.range)) ledger.push_back(train->verdict);
   const TrainId first = run->range_first(name.range.index);
-  const bool is_decided = rows_of(ledger, run->step()).size() ==
+  const bool is_decided = true_rows(ledger, run->step()).size() ==
                           (run->range_last(name.range.index) + run->step() - first) / run->step();
   const Loss& noted = losses_[name.range];
   const char* flaw =
@@ -120,7 +121,7 @@ std::string Checker::misfiled(const Run& run, std::uint32_t range, StorageSet up
   std::vector<TrainId> saved;
   ModuleSet with_frames;
   for (const Train* train : trains_of({run.id, range})) {
-    for (const LedgerRow& row : rows_of(train->verdict, run.step())) {
+    for (const LedgerRow& row : train->rows) {
       if (row.saved()) saved.push_back(row.train);
       with_frames = with_frames | row.present();
     }

@@ -145,7 +145,7 @@ const char* flaw_in_notes(const Run& run, const LedgerRow& row, unsigned module,
 }  // namespace
 
 void Checker::check_frames(const Run& run, const Train& train) {
-  for (const LedgerRow& row : rows_of(train.verdict, run.step())) {
+  for (const LedgerRow& row : train.rows) {
     if (row.saved() && !world_.failed()) check_frames(run, train, row);
   }
 }

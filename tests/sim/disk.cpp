@@ -259,10 +259,10 @@ void Disk::seal(FileKey name, std::span<const PieceKey> keep,
   }
   write(true, [&] {
     File& file = change(name);
-    std::vector<PieceKey> sound;
+    std::vector<PieceInfo> sound;
     const auto dropped = std::erase_if(file.records, [&](const auto& record) {
       if (std::ranges::find(keep, record.first) != keep.end()) return false;
-      if (!record.second.damaged) sound.push_back(record.first);
+      if (!record.second.damaged) sound.push_back(record.second.piece.info);
       return true;
     });
     file.contents = contents;
@@ -299,9 +299,9 @@ void Disk::remove(FileKey name) {
     const auto file = image_.files.extract(name);
     if (!file) return;
     changed_.insert(name);
-    std::vector<PieceKey> sound;
-    for (const auto& [key, record] : file.mapped().records) {
-      if (!record.damaged) sound.push_back(key);
+    std::vector<PieceInfo> sound;
+    for (const auto& record : file.mapped().records | std::views::values) {
+      if (!record.damaged) sound.push_back(record.piece.info);
     }
     if (world_.traces(Trace::events)) world_.note("{} removes {}", name_, show(name));
     on_dropped(name.range, sound);

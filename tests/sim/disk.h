@@ -86,7 +86,7 @@ class Disk final : public LabelledShelf {
   bool exchanged = false;     // For another node's. Likewise.
   bool lost_a_drive = false;  // Likewise. The hall cannot tell if it was empty.
   // The node has deleted pieces of this range, of which these were intact.
-  std::function<void(RangeKey, const std::vector<PieceKey>&)> on_dropped;
+  std::function<void(RangeKey, const std::vector<PieceInfo>&)> on_dropped;
   std::function<void(FileKey, const File&)> on_visible;
 
   // ---- Shelf

@@ -92,7 +92,7 @@ Hall::Hall(World& world, Plan chosen)
     if (node.role != Role::storage) continue;
     Disk& disk = disks.emplace_back(world, added.name);
     disk.between_calls = [&added] { added.process->interleave(); };
-    disk.on_dropped = [this, node](RangeKey range, const std::vector<PieceKey>& sound) {
+    disk.on_dropped = [this, node](RangeKey range, const std::vector<PieceInfo>& sound) {
       checker.on_dropped(node.index, range, sound);
     };
     disk.on_visible = [this, node](FileKey name, const Disk::File& file) {

@@ -5,6 +5,7 @@
 
 #include "catalog/ledger_row.h"
 #include "sim/show.h"
+#include "sim/true_rows.h"
 
 namespace trainline::sim {
 
@@ -78,7 +79,7 @@ bool SavedTrains::is_destroyed_by(const std::vector<PieceKey>& removed, RangeKey
 std::string SavedTrains::disowned(const std::function<ModuleSet(TrainKey)>& now) const {
   for (const auto& [block, saved] : saved_) {
     if (given_up_.contains(saved.run)) continue;
-    for (const LedgerRow& row : rows_of(saved.verdict, saved.step)) {
+    for (const LedgerRow& row : true_rows(saved.verdict, saved.step)) {
       const TrainKey train{block.run, row.train};
       if (now(train).size() < row.present().size()) {
         return show(train) + " was saved, and the catalog does not say so";

@@ -639,7 +639,7 @@ class Scenario {
         check_cost_to_source(key, train);
         continue;
       }
-      for (const LedgerRow& row : rows_of(train.verdict, detector.beat.step)) {
+      for (const LedgerRow& row : train.rows) {
         const TrainKey own{key.run, row.train};
         if (!(due - row.present()).empty()) {
           world_.fail("one fault cost too much: {} is {}: {}", show(own), outcome_name(row.outcome),

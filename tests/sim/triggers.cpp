@@ -86,7 +86,7 @@ class Triggers {
     Result result{.simulated = world_.now(), .faults = schedule_.count() + faults_};
     for (const auto& [key, train] : hall_.checker.trains()) {
       count_in(result.trains, train.verdict);
-      for (const LedgerRow& row : rows_of(train.verdict, detector_.beat.step)) {
+      for (const LedgerRow& row : train.rows) {
         rows_.emplace(TrainKey{key.run, row.train}, row);
         if (!world_.failed() && row.saved()) check_trigger({key.run, row.train}, row, train);
       }

@@ -6,6 +6,7 @@
 #include "catalog/ledger_row.h"
 #include "sim/below_the_floor.h"
 #include "sim/show.h"
+#include "sim/true_rows.h"
 
 namespace trainline::sim {
 namespace {
@@ -28,8 +29,8 @@ void VerdictJudge::on_sent(NodeId from, const Message& message) {
 
 void VerdictJudge::on_verdict(const Run& run, const Verdict& verdict) const {
   const bool has_constants = hall_.catalog().find(run.settings.dark_run) != nullptr;
-  for (const LedgerRow& row : rows_of(verdict, run.step())) {
-    if (!verdict.saved()) check_more_than_parity_is_lacking(run, row);
+  for (const LedgerRow& row : true_rows(verdict, run.step())) {
+    if (!row.saved()) check_more_than_parity_is_lacking(run, row);
     if (row.saved() && has_constants) check_blanks_are_dropped(run, row);
   }
   if (verdict.saved() && has_constants) check_constants_are_in_reach(run, verdict);
