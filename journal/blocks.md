@@ -69,7 +69,7 @@ The same trimming lets a run stop at any ID, also within a block that is already
 
 **Sums go by stretch.** A verdict is cut where a gap or a trim begins or ends, and one row stands for each stretch. Only results are added by train. Delays are sampled at eight trains of a block, each standing for those after it, so percentiles err on the slow side by up to an eighth of a block.
 
-**A late retuning** can fall inside a block that is already stored. Refusing the block would never end: its builder would make it again, with the tuning of its first train. Trimming it there would leave trains open that the front-ends have let go. So the catalog takes it, and drops the results from that train on. That is what becomes of a single train that an older tuning has filtered.
+**A late retuning** can fall inside a block that is already cut. Trimming the block there would leave trains open that the front-ends have let go. At first the catalog took the block and dropped the results from that train on, which a single train suffers only if its builder is a second late. Now the builder gives each train the recipe of its own tuning, and the attempt bears the tuning of the last. So the catalog refuses a block that was made in ignorance, and its builder makes it again, as for a single train.
 
 **Adoption decides for neighbours too.** So the coordinator adopts a block only when it has made up its mind about all its open trains, and proposes the fullest of overlapping blocks first. A train that is no orphan holds the block up only for the patience, since IDs that stand still may never make it one. If two overlapping attempts each have a gap that the other has not, one gap counts, and the other's piece stays unlisted.
 
@@ -141,14 +141,13 @@ A model that had not written the code ran blocks of 8 to 4,096 on real processes
 
 The link was busy, but the front-end sent 35 MB for 14 MB of complete trains. The cause was not found. The guess is that `choose_victim` sheds blocks whose bytes are on their way. Blocks also switch `newest_go_first` off.
 
-Its other two finds are known issues 2.141 and 3.102. Of about 25 older tests that it ran with `--profile blocks`, five assume 10 Hz or single trains.
+It also found that a late tuning cost results, that a stream's worker kept the rest of its block, and that a train was said to have lost a module that it had lacked. All three are mended. Of about 25 older tests that it ran with `--profile blocks`, five assume 10 Hz or single trains.
 
 ## Not settled
 
 - The slow links above, which must be mended before blocks become the default.
-- A model that read the simulator's checks found four places where they see less than before. `checker_frames.cpp` and `triggers.cpp` ignore chunks with another offset, also for single trains. With blocks, `checker.cpp` takes each outcome from the product's own `rows_of`, `checker_disks.cpp` checks only a dropped piece's first train, and `verdict_judge.cpp` skips lost trains in saved blocks.
 - 40 kHz on 12 cores leaves 17 µs for a module's train in the whole hall, and a front-end alone takes 19. Its loop has no single hot spot. The largest parts are handing on encoded trains, collecting read ones, and applying verdicts that have a result for each train. These would have to work by the group or the block.
 - With single triggers in a hall for 40 kHz, a range of 64 cells can have 65,536 verdicts, which stay in the catalog until it is sealed. Ranges must also end by time, or by their number of verdicts.
 - Sources' trains travel singly. A source's program is its own front-end and builder, so its cuts would have no rival.
 - Bunches and the anteroom remain for single trains. A hall with blocks has neither, also in its dark runs.
-- Five of about 4,000 seeds of `--blocks --triggers` fail, all with counters and no timestamps. Three are like known issues 2.111 and 3.69. In two, evenly triggered frames come singly, which loses a train or delays one by 1.6 s.
+- With counters and no timestamps, some seeds of `--blocks --triggers` fail, and blocks are not the cause. Of 500 harmless stories of that kind, 5 cost a train with blocks and 5 without. A train took over 0.5 s in 62 with blocks (at most 1.29 s) and in 76 without (1.74 s). It waits to be told from a missed trigger, in `frontend/readout/lags.cpp` and `sources/burst_phase.cpp`. Capping the first wait at 0.35 s left 27 such stories, and would break the promise that a lag of two fifths of `buffer_s` costs nothing.

@@ -156,7 +156,8 @@ void Checker::check_frames(const Run& run, const Train& train, const LedgerRow& 
   const std::string name = show(TrainKey{run.id, row.train});
   const std::vector<unsigned> present = row.present().members();
 
-  if (row.result && !was_made_with(verdict.attempt, run.tuning_at(row.train))) {
+  const TrainId last = run.last_of(verdict);
+  if (row.result && !was_made_with(verdict.attempt, run.tuning_at(last))) {
     return world_.fail("{} has a result from another tuning than its own", name);
   }
 
@@ -174,15 +175,19 @@ void Checker::check_frames(const Run& run, const Train& train, const LedgerRow& 
       if (settings.processing != Processing::raw) applied[module] = digest.crc;
     }
     frames[module] =
-        expected_frames(run, row.train, run.tuning_of(verdict), module, constants, lit);
+        expected_frames(run, row.train, run.tuning_of(row), module, constants, lit);
   }
 
   // A train in doubt may have been filtered by a tuning that the catalog has forgotten.
-  const Tuning* tuning = &run.tuning_of(verdict);
-  if (row.train <= run.in_doubt_through && !was_made_with(verdict.attempt, *tuning)) {
-    for (const Tuning& other : tunings_) {
+  const Tuning* tuning = &run.tuning_of(row);
+  if (verdict.train <= run.in_doubt_through &&
+      !was_made_with(verdict.attempt, run.tuning_of(verdict))) {
+    for (auto other = tunings_.begin(); other != tunings_.end(); ++other) {
       // Its revision may have been used again since, for later trains.
-      if (was_made_with(verdict.attempt, other) && other.from <= row.train) tuning = &other;
+      if (!was_made_with(verdict.attempt, *other) || other->from > last) continue;
+      const auto has_begun = [&](const Tuning& it) { return it.from <= row.train; };
+      const auto own = std::find_if(std::reverse_iterator(other + 1), tunings_.rend(), has_begun);
+      if (own != tunings_.rend()) tuning = &*own;
     }
   }
   std::vector<unsigned> kept;

@@ -80,6 +80,37 @@ TEST_P(Losses, TwoEmptiedDisksAreRecordedAndTheRunFinishes) {
   EXPECT_THAT(warnings(Role::control), testing::HasSubstr("has lost part of run 2 and 1 more"));
 }
 
+TEST_P(Losses, ATrainOfABlockLosesNoModuleThatItLacked) {
+  Plan plan = small_hall();
+  plan.config.detector.shape.modules = kModules;
+  plan.config.detector.beat.period = 5ms;
+  plan.config.hall.storage = 5;
+  plan.config.hall.trains_per_file = 64;
+  plan.config.hall.block_trains = 8;
+  hall = &open(plan);
+  hall->checker.expects_losses = true;
+  run = &start(128);
+  for (unsigned module = 0; module < kModules; ++module) {
+    until_trigger(run->first + 12 * module + 3);
+    hall->modules[module].glitch = Glitch::Kind::short_train;
+    hall->wait(20ms);
+    hall->modules[module].glitch.reset();
+  }
+  rest();
+  for (const unsigned node : {0U, 1U, 2U}) swap_disk(*hall, node, {}).heal();
+  hall->wait(2 * hall->config.recovery.patience);
+  unsigned gaps_in_destroyed_pieces = 0;
+  for (const auto& [key, block] : hall->checker.trains()) {
+    ModuleSet destroyed;
+    for (const LedgerRow& row : block.rows) destroyed = destroyed | destroyed_modules(*run, row.train);
+    for (const LedgerRow& row : block.rows) {
+      EXPECT_EQ(destroyed_modules(*run, row.train), destroyed & row.present());
+      gaps_in_destroyed_pieces += (destroyed - row.present()).size();
+    }
+  }
+  EXPECT_GT(gaps_in_destroyed_pieces, 0U);
+}
+
 TEST_P(Losses, DisksThatComeBackBringTheirTrains) {
   record();
   const Fault fault = mount_late(*hall, kVictims);

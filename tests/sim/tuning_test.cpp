@@ -51,6 +51,28 @@ TEST_P(Retuning, AVerdictFromTheOldTuningIsRefusedAndItsTrainIsBuiltAgain) {
   EXPECT_TRUE(reads_back(run));
 }
 
+TEST_P(Retuning, OneThatBeginsInsideAStoredBlockLeavesEachTrainItsResult) {
+  Plan plan = small_hall();
+  plan.config.hall.block_trains = 8;
+  plan.config.detector.beat.period = 5ms;
+  Hall& hall = open(plan);
+  const auto& run = start_calibrated(Keep::hits, 64);
+  const Decide stale = intercept(hall, run.first + 16);
+  ASSERT_GT(stale.verdict.trains(), 3U);
+  const TrainId from = run.first + 19;
+  hall.log.commit(encode_entry({1, {all_hits_from(from), stale}}));
+  held = false;
+  rest();
+  EXPECT_EQ(run.tally.complete, 64U);
+  EXPECT_EQ(run.harvest.frames, 64U * run.settings.frames());
+  EXPECT_EQ(run.filtered_by_older_tuning, 0U);
+  for (TrainId train = from; train <= run.last.value(); ++train) {
+    const LedgerRow& row = *hall.checker.deciding({run.id, train})->row(train);
+    EXPECT_EQ(row.result.value().hits, run.settings.frames());
+  }
+  EXPECT_TRUE(reads_back(run));
+}
+
 TEST_P(Retuning, SpotsAreJudgedAlikeWhileBuildersDieAndSettingsChange) {
   Plan plan = small_hall();
   plan.config.detector.shape = {.modules = 2, .frames = 8, .rows = 12, .cols = 24};

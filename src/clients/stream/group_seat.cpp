@@ -50,6 +50,11 @@ void GroupSeat::confirm() {
   send();
 }
 
+void GroupSeat::give_back(TrainKey rest) {
+  wish_.rest = rest;
+  wish_.rest_turn = wish_.turn;
+}
+
 std::optional<std::uint64_t> GroupSeat::collect() {
   if (wish_.step != Step::taking || hand() == nullptr || !hand()->taken) return std::nullopt;
   // After a pause, another dealer may have carried on without this worker. It will soon hear.

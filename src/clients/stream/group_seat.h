@@ -26,6 +26,8 @@ class GroupSeat {
   void ask();
   // Confirms that the program has had the last train, as asking for the next would.
   void confirm();
+  // Before either: the program will not have these, the last trains of its block.
+  void give_back(TrainKey rest);
   // The dealt train is ready, or cannot be had. After the second, it goes on asking.
   // A worker that leaves may also fail a train that it has taken, which then goes to another.
   void take() { set_step(StreamWish::Step::taking); }

@@ -134,8 +134,8 @@ void StreamWorker::advance() {
     std::vector<StreamedTrain> trains;
     for (TrainRenderer::Order& order : job_->trains) trains.push_back(std::move(order.train));
     trains.front().skipped = *skipped;
-    job_.reset();
-    hooks_.on_trains(std::move(trains));
+    const Duration waited = hall_time() - std::exchange(job_, {})->saved_at;
+    hooks_.on_trains(std::move(trains), options_.max_lag - std::max(waited, 0ns));
   }
   const std::optional<GroupSeat::Dealt>& dealt = seat_->dealt();
   if (job_ && (!dealt || dealt->key != job_->key)) job_.reset();
@@ -157,12 +157,12 @@ void StreamWorker::advance() {
 void StreamWorker::begin(const Run& run, const GroupSeat::Dealt& dealt) {
   const RunSettings& settings = run.settings;
   const Verdict& verdict = dealt.verdict;
-  job_ = std::make_shared<Job>(Job{.key = dealt.key});
+  job_ = std::make_shared<Job>(Job{.key = dealt.key, .saved_at = verdict.decided_at});
   // Raw frames get the constants with which their builder measured them. A result that only
   // counts saturated pixels names none.
   RunId measured_with{};
   for (const LedgerRow& row : rows_of(verdict, run.step())) {
-    if (row.good().empty()) continue;
+    if (row.good().empty() || row.train < dealt.key.train) continue;
     job_->trains.push_back(
         {.train = {.key = {run.id, row.train},
                    .triggered = trigger_time(settings, row),
@@ -211,7 +211,7 @@ std::vector<NodeId> StreamWorker::find_builders(const Run& run, const Verdict& v
   for (TrainRenderer::Order& order : job_->trains) {
     const auto [first, last] = sightings_.equal_range(order.train.key);
     for (const auto& [builder, live] : std::ranges::subrange(first, last) | std::views::values) {
-      if (live.modules != all - order.train.missing || live.tuning != run.tuning_of(verdict))
+      if (live.modules != all - order.train.missing || live.tuning != run.tuning_of(order.train.key.train, verdict.attempt))
         continue;
       if (std::ranges::count(builders, builder) == 0) builders.push_back(builder);
       order.hits = hits_and_unmeasured(live);

@@ -22,7 +22,8 @@ class StreamWorker final : public Node {
   struct Hooks {
     std::function<void(const GroupState&)> on_group;  // First when it has joined.
     std::function<bool()> offer;  // A train is ready. Is the program there for it?
-    std::function<void(std::vector<StreamedTrain>)> on_trains;
+    // With the time that is left of `max_lag` for them.
+    std::function<void(std::vector<StreamedTrain>, Duration left)> on_trains;
     std::function<void(const ClientError&)> on_unusable;  // The train is skipped. It still asks.
   };
 
@@ -42,6 +43,8 @@ class StreamWorker final : public Node {
   void ask() {
     if (!on_left_) seat_->ask();
   }
+  // As GroupSeat::give_back.
+  void give_back(TrainKey rest) { seat_->give_back(rest); }
   // Gives back the train that it is taking, or its last one if that is `unused`, and otherwise
   // confirms that one. Then calls `done`.
   void leave(bool unused, std::function<void()> done);
@@ -74,6 +77,7 @@ class StreamWorker final : public Node {
     TrainKey key;
     std::vector<TrainRenderer::Order> trains;  // Those that are saved.
     RunId dark{};
+    WallTime saved_at;
   };
 
   void note(NodeId builder, const LiveTrain& live);

@@ -66,10 +66,11 @@ class TrainStream::Engine {
               return wanted_;
             },
         .on_trains =
-            [this](std::vector<StreamedTrain> trains) {
+            [this](std::vector<StreamedTrain> trains, Duration left) {
               publish([&] {
                 std::ranges::move(trains, std::back_inserter(trains_));
                 is_unused_ = true;
+                stale_at_ = std::chrono::steady_clock::now() + left;
               });
             },
         .on_unusable =
@@ -100,7 +101,10 @@ class TrainStream::Engine {
     std::unique_lock lock(mutex_);
     if (!changed_.wait_for(lock, timeout, [this] { return !is_awaited_; })) return std::nullopt;
     was_refused_ = false;
-    if (!asked_ && !trains_.empty()) return take();
+    if (!asked_ && !trains_.empty()) {
+      if (std::chrono::steady_clock::now() < stale_at_) return take();
+      host_.post([this, rest = drop_rest()] { worker_->give_back(rest); });
+    }
     if (!std::exchange(asked_, true)) host_.post([this] { worker_->ask(); });
     const bool is_ready = std::exchange(offered_, false);
     wanted_ = is_awaited_ = true;
@@ -123,13 +127,12 @@ class TrainStream::Engine {
   void close() {
     host_.post([this] {
       bool unused = false;
-      bool has_rest = false;
+      TrainKey rest;
       publish([&] {
         unused = std::exchange(is_unused_, false);
-        has_rest = !std::exchange(trains_, {}).empty();
+        if (!trains_.empty()) rest = drop_rest();
       });
-      // Part of a block can be neither given back nor confirmed.
-      if (has_rest && !unused) return host_.stop();
+      if (rest.count != 0 && !unused) worker_->give_back(rest);
       worker_->leave(unused, [this] { host_.stop(); });
     });
     std::unique_lock lock(mutex_);
@@ -144,6 +147,12 @@ class TrainStream::Engine {
     trains_.pop_front();
     is_unused_ = false;
     return train;
+  }
+
+  TrainKey drop_rest() {
+    TrainKey rest = trains_.front().key;
+    rest.count = std::exchange(trains_, {}).size();
+    return rest;
   }
 
   void serve() {
@@ -178,6 +187,7 @@ class TrainStream::Engine {
   bool was_refused_ = false;          // The last call threw, so errors until the next are no news.
   std::deque<StreamedTrain> trains_;  // What is left of those that it was last dealt.
   bool is_unused_ = false;            // The program has had none of them.
+  std::chrono::steady_clock::time_point stale_at_;  // They have then waited for `max_lag`.
   std::exception_ptr passing_error_;
   std::exception_ptr fatal_error_;
   bool ended_ = false;

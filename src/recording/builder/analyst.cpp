@@ -33,9 +33,9 @@ void Analyst::on_tick() {
                       ConstantsLoader::Use::viewing);
   }
   for (Waiter& waiter : std::exchange(waiters_, {})) {
-    const std::shared_ptr<Assembly> assembly = waiter.assembly.lock();
+    const std::shared_ptr<BlockAssembly> assembly = waiter.assembly.lock();
     if (!assembly) continue;
-    if (may_go(*assembly->recipe(), waiter.module, waiter.since)) {
+    if (may_go(*assembly, waiter.module, waiter.since)) {
       waiter.go();
     } else {
       waiters_.push_back(std::move(waiter));
@@ -43,30 +43,39 @@ void Analyst::on_tick() {
   }
 }
 
-void Analyst::when_equipped(const std::shared_ptr<Assembly>& assembly, unsigned module,
+void Analyst::when_equipped(const std::shared_ptr<BlockAssembly>& assembly, unsigned module,
                             std::function<void()> go) {
-  if (may_go(*assembly->recipe(), module, host_.now())) return go();
+  if (may_go(*assembly, module, host_.now())) return go();
   waiters_.push_back({assembly, module, host_.now(), std::move(go)});
 }
 
 // Raw frames are whole without constants, so those are not worth a full buffer.
-bool Analyst::may_go(const Recipe& recipe, unsigned module, Instant since) {
-  if (recipe.equip(ModuleSet::only(module), constants_, ConstantsLoader::Use::saving)) return true;
+bool Analyst::may_go(const BlockAssembly& block, unsigned module, Instant since) {
+  const auto equip = [&](const Recipe* it) {
+    return it->equip(ModuleSet::only(module), constants_, ConstantsLoader::Use::saving);
+  };
+  const std::vector<const Recipe*> recipes = block.recipes();
+  if (std::ranges::all_of(recipes, equip)) return true;
+  const Recipe& recipe = *recipes.front();
   return !recipe.settings.needs_constants() && (constants_.has_failed(recipe.dark_run(), module) ||
                                                 host_.now() - since > config_.detector.buffer / 4);
 }
 
 std::unique_ptr<BlockAssembly> Analyst::begin(const Run& run, TrainKey block) const {
   const RunSettings& settings = run.settings;
-  const Tuning& tuning = run.tuning_at(block.train);
   const bool has_constants = constants_.find(dark_run_for(settings)) != nullptr;
-  if (std::exchange(last_catalog_, catalog_.identity()) != catalog_.identity() || !last_recipe_ ||
-      last_recipe_->run != run.id || last_recipe_->tuning != tuning ||
-      last_recipe_->constants.empty() == has_constants) {
-    last_recipe_ = std::make_shared<Recipe>(run.id, settings, tuning, constants_for(settings));
+  if (std::exchange(last_catalog_, catalog_.identity()) != catalog_.identity() ||
+      (last_recipe_ &&
+       (last_recipe_->run != run.id || last_recipe_->constants.empty() == has_constants))) {
+    last_recipe_.reset();
   }
   std::vector<std::unique_ptr<Assembly>> trains;
+  const Tuning* tuning = nullptr;
   for (TrainId train = block.train; train <= run.last_of(block); train = train + run.step()) {
+    const Tuning* before = std::exchange(tuning, &run.tuning_at(train));
+    if (tuning != before && (!last_recipe_ || last_recipe_->tuning != *tuning)) {
+      last_recipe_ = std::make_shared<Recipe>(run.id, settings, *tuning, constants_for(settings));
+    }
     trains.push_back(begin(last_recipe_, train, settings.frames()));
     trains.back()->set_time(settings.beat.trigger_of(train));
   }

@@ -37,7 +37,7 @@ class Analyst {
   void on_tick();
   // Calls `go`, at once or on a later tick, when the module's frames can be redone. It never does
   // if the assembly is gone by then.
-  void when_equipped(const std::shared_ptr<Assembly>& assembly, unsigned module,
+  void when_equipped(const std::shared_ptr<BlockAssembly>& assembly, unsigned module,
                      std::function<void()> go);
 
   // The loader must know the constants that the run needs.
@@ -58,13 +58,13 @@ class Analyst {
 
  private:
   struct Waiter {
-    std::weak_ptr<Assembly> assembly;
+    std::weak_ptr<BlockAssembly> assembly;
     unsigned module = 0;
     Instant since;
     std::function<void()> go;
   };
 
-  [[nodiscard]] bool may_go(const Recipe& recipe, unsigned module, Instant since);
+  [[nodiscard]] bool may_go(const BlockAssembly& block, unsigned module, Instant since);
   [[nodiscard]] std::unique_ptr<Assembly> begin(std::shared_ptr<const Recipe> recipe, TrainId train,
                                                 unsigned frames) const;
   [[nodiscard]] std::vector<Piece> constants_for(const RunSettings& settings) const;

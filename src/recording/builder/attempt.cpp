@@ -46,7 +46,7 @@ Attempt::Attempt(const Context& context, const Run& run, TrainKey train, bool is
     : context_(context),
       train_(train),
       range_(run.range_of(train.train)),
-      id_(attempt_with(run.tuning_at(train.train), context.delivery.host.random())),
+      id_(attempt_with(run.tuning_at(run.last_of(train)), context.delivery.host.random())),
       shape_(run.settings.shape),
       is_copy_(is_copy),
       keeps_all_(run.settings.keep == Keep::all),
@@ -206,17 +206,12 @@ void Attempt::advance_processing() {
   if (!redoing_.empty() || is_standby() || (is_partial() && outbid())) return;
   check(!whole_.empty(), "a train that is stored has a module");
   phase_ = Phase::storing;
-  const Run* run = context_.catalog.find(train_.run);
   const bool doubts_all = !keeps_all_ && (disowned_ || !context_.hears_the_catalog());
   findings_.resize(trains());
   for (std::uint32_t offset = 0; offset < trains(); ++offset) {
     if ((whole_ & steps_.at(offset).modules).empty()) continue;
     Assembly& train = assembly_->train(offset);
-    // A tuning that came too late to cut the block begins inside it.
-    if (doubts_all || (!keeps_all_ && offset != 0 && run != nullptr &&
-                       !was_made_with(id_, run->tuning_at(train_.train + offset * step_)))) {
-      train.doubt_tuning();
-    }
+    if (doubts_all) train.doubt_tuning();
     findings_[offset] = context_.analyst.conclude(train, whole_ & steps_[offset].good);
   }
   if (!keeps_all_) keep_chosen_frames();

@@ -125,7 +125,7 @@ void Attempt::redo(BlockAssembly::Trains trains) {
           });
         });
   };
-  context_.analyst.when_equipped({assembly_, &assembly_->train(0)}, module, go);
+  context_.analyst.when_equipped(assembly_, module, go);
 }
 
 // A front-end whose catalog gives the run other constants has made a piece that is of no use.

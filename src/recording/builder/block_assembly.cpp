@@ -12,6 +12,14 @@ namespace trainline {
 BlockAssembly::BlockAssembly(std::vector<std::unique_ptr<Assembly>> trains)
     : trains_(std::move(trains)), pieces_(train(0).recipe()->settings.shape.modules) {}
 
+std::vector<const Recipe*> BlockAssembly::recipes() const {
+  std::vector<const Recipe*> all;
+  for (const auto& it : trains_) {
+    if (all.empty() || all.back() != it->recipe().get()) all.push_back(it->recipe().get());
+  }
+  return all;
+}
+
 bool BlockAssembly::can_store(const FragmentSummary& summary) const {
   return std::ranges::all_of(summary.trains,
                              [this](const TrainSummary& it) { return train(0).can_store(it); });

@@ -11,7 +11,7 @@
 
 namespace trainline {
 
-// A block's pieces, and the Assembly of each of its trains. They all have one recipe.
+// A block's pieces, and the Assembly of each of its trains. Their recipes differ only in tuning.
 class BlockAssembly {
  public:
   // One module's trains, in order. They share a piece.
@@ -37,6 +37,8 @@ class BlockAssembly {
   void keep_chosen(unsigned module, std::span<const FrameResults* const> decided);
 
   [[nodiscard]] Assembly& train(std::uint32_t offset) const { return *trains_.at(offset); }
+  // One, unless a tuning begins inside the block.
+  [[nodiscard]] std::vector<const Recipe*> recipes() const;
   [[nodiscard]] const Whole& piece(unsigned module) const { return pieces_[module]; }
 
  private:

@@ -463,7 +463,7 @@ void Builder::follow_tuning() {
   std::vector<TrainKey> again;
   const auto is_too_late = [&](TrainKey train, AttemptId attempt) {
     const Run* run = mirror_.catalog().find(train.run);
-    if (run == nullptr || was_made_with(attempt, run->tuning_at(train.train))) return false;
+    if (run == nullptr || was_made_with(attempt, run->tuning_at(run->last_of(train)))) return false;
     const Duration age = host_.wall() - run->settings.beat.trigger_of(train.train);
     if (age > config_.detector.buffer / 2) return true;
     again.push_back(train);

@@ -99,7 +99,7 @@ const StorageTable* Run::table_at(TrainId train) const {
 }
 
 const Tuning& Run::tuning_of(const Verdict& verdict) const {
-  return verdict.saved() ? tuning_of(verdict.train, verdict.attempt) : tuning_at(verdict.train);
+  return verdict.saved() ? tuning_of(last_of(verdict), verdict.attempt) : tuning_at(last_of(verdict));
 }
 
 const Tuning& Run::tuning_of(const LedgerRow& row) const {
@@ -117,7 +117,7 @@ const Tuning& Run::tuning_of(TrainId saved, AttemptId attempt) const {
 
 bool Run::is_in_tune(const Verdict& verdict) const {
   if (verdict.result || !verdict.results.empty()) {
-    return was_made_with(verdict.attempt, tuning_at(verdict.train));
+    return was_made_with(verdict.attempt, tuning_at(last_of(verdict)));
   }
   return !verdict.saved() || settings.keep == Keep::all || verdict.train <= in_doubt_through ||
          was_made_with(verdict.attempt, tuning_of(verdict));

@@ -84,14 +84,14 @@ struct Run {
   [[nodiscard]] const Tuning& tuning_at(TrainId train) const {
     return trainline::tuning_at(tunings, train);
   }
-  // The train's tuning, or else the older one that chose its stored frames.
+  // The train's tuning, or else the older one that chose its stored frames. Each train of a block
+  // has its own, and the attempt and the verdict go by that of the last.
   [[nodiscard]] const Tuning& tuning_of(const Verdict& verdict) const;
   [[nodiscard]] const Tuning& tuning_of(const LedgerRow& row) const;
   [[nodiscard]] const Tuning& tuning_of(TrainId saved, AttemptId attempt) const;
   // A result must come from its train's tuning. Frames that an older one chose are accepted
   // without a result, because their builder may have the only copy. So are those of a train in
-  // doubt, whose tuning the catalog may have lost. A block goes by its first train. If a retuning
-  // came too late to cut it, the catalog drops the results of the trains from there on.
+  // doubt, whose tuning the catalog may have lost.
   [[nodiscard]] bool is_in_tune(const Verdict& verdict) const;
   [[nodiscard]] bool contains(TrainId train) const {
     return train >= first && (!last || train <= *last) && (train - first) % step() == 0;

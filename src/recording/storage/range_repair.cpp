@@ -11,6 +11,7 @@
 #include "catalog/ledger_row.h"
 #include "storage/calibration.h"
 #include "storage/file_identity.h"
+#include "catalog/saved_trains.h"
 
 namespace trainline {
 namespace {
@@ -34,13 +35,12 @@ std::string why_out_of_reach(const PieceKey& key) {
 
 using Rows = std::vector<std::uint32_t>;
 
-// The places in their range of the trains that the verdict has saved.
-Rows saved_rows(const Run& run, const Verdict& verdict) {
+// The places in their range of the verdict's trains that have frames in the module's piece.
+Rows rows_with(const Run& run, const Verdict& verdict, unsigned module) {
   Rows rows;
-  for (const auto [first, trains] : verdict.alike()) {
-    if (!row_of(verdict, first, run.step()).saved()) continue;
-    const std::uint32_t row = row_of(run, verdict.train) + first;
-    for (std::uint32_t more = 0; more < trains; ++more) rows.push_back(row + more);
+  for (const PieceStretch& stretch : stretches_of(verdict, module, run.step())) {
+    const std::uint32_t row = row_of(run, stretch.first());
+    for (std::uint32_t more = 0; more < stretch.trains.count; ++more) rows.push_back(row + more);
   }
   return rows;
 }
@@ -205,9 +205,12 @@ void RangeRepair::drop_hopeless_errands() {
       gone_.insert(verdict.key(range_, part));
       if (part.kind == Part::Kind::module) modules.insert(part.index);
     }
-    for (const std::uint32_t row : gone.empty() ? Rows{} : saved_rows(*run(), verdict)) {
-      hopeless_rows_.push_back(row);
-      lost[row] = modules;
+    for (const unsigned module : (gone.empty() ? ModuleSet{} : verdict.present()).members()) {
+      if (copies.contains(module_part(module))) continue;
+      for (const std::uint32_t row : rows_with(*run(), verdict, module)) {
+        hopeless_rows_.push_back(row);
+        if (modules.contains(module)) lost[row].insert(module);
+      }
     }
     errand.parts.erase(gone.begin(), gone.end());
   }

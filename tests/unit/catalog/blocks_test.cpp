@@ -136,12 +136,18 @@ TEST_F(Blocks, MalformedOnesAreRefused) {
   EXPECT_FALSE(decide(short_of_trains));
 }
 
-TEST_F(Blocks, ALateRetuningCostsOnlyTheResultsFromItsTrainOn) {
+TEST_F(Blocks, ResultsCountOnlyIfTheBuilderKnewOfATuningThatBeginsInsideTheBlock) {
   start();
-  ASSERT_TRUE(apply(Retune{.tuning = {.revision = 1, .from = id(5)}, .horizon = kNoHorizon}));
-  ASSERT_TRUE(decide(saved(0, 8)));
-  for (const LedgerRow& row : rows()) EXPECT_EQ(row.result.has_value(), row.train < id(5));
-  EXPECT_FALSE(decide(saved(8, 8)));
+  const Tuning tuning{.revision = 1, .from = id(5)};
+  ASSERT_TRUE(apply(Retune{.tuning = tuning, .horizon = kNoHorizon}));
+  Verdict verdict = saved(0, 8);
+  EXPECT_FALSE(decide(verdict));
+  verdict.attempt = attempt_with(tuning, 1 << 20);
+  ASSERT_TRUE(decide(verdict));
+  for (const LedgerRow& row : rows()) {
+    EXPECT_TRUE(row.result);
+    EXPECT_EQ(run().tuning_of(row).revision, row.train < id(5) ? 0U : 1U);
+  }
 }
 
 TEST_F(Blocks, TrainsWithoutATimeLieBetweenTheirNeighbours) {

@@ -31,24 +31,26 @@ class World {
   }
 
   // Returns how many trains were lost.
-  unsigned record() {
+  unsigned record(std::uint32_t block = 0) {
     for (unsigned step = 0; step < 50; ++step) advance();
     const Beat beat{.period = 10 * kStep};
     const TrainId first = beat.train_at(wall()) + 1;
     apply(StartRun{1,
-                   {.shape = {1, 1, 1, 1}, .beat = beat, .builders = 2, .storage = 3},
+                   {.shape = {1, 1, 1, 1}, .beat = beat, .builders = 2, .storage = 3, .block_trains = block},
                    first,
                    first + (kTrains - 1)});
     unsigned lost = 0;
     unruly_ = true;
-    for (unsigned number = 0; number < kTrains; ++number) {
-      for (unsigned step = 0; step < 10; ++step) advance();
-      const TrainId train = first + (number ^ 1U);  // Verdicts come out of order.
+    const unsigned each = std::max(block, 1U);
+    for (unsigned number = 0; number < kTrains / each; ++number) {
+      for (unsigned step = 0; step < 10 * each; ++step) advance();
+      const TrainId train = first + (number ^ 1U) * each;  // Verdicts come out of order.
       const bool is_lost = one_in(20);
-      lost += is_lost ? 1 : 0;
-      apply(Decide{RunId{1},
-                   is_lost ? Verdict{train, Outcome::lost, Reason::overload}
-                           : Verdict{train, Outcome::complete, {}, AttemptId{1}, 1, {{10, 1}}}});
+      lost += is_lost ? each : 0;
+      Verdict verdict = is_lost ? Verdict{train, Outcome::lost, Reason::overload}
+                                : Verdict{train, Outcome::complete, {}, AttemptId{1}, 1, {{10, 1}}};
+      verdict.block = {block, std::vector<BlockTrain>(block)};
+      apply(Decide{RunId{1}, verdict});
     }
     unruly_ = false;
     coordinates_ = {true};
@@ -184,7 +186,12 @@ class World {
     seat.on_tick();
     const std::optional<GroupSeat::Dealt> dealt = seat.dealt();
     if (const auto skipped = seat.collect()) {
-      got.push_back(dealt.value().verdict.train);
+      TrainKey rest = dealt.value().key;
+      do {
+        got.push_back(rest.train);
+        ++rest.train;
+      } while (rest.count != 0 && --rest.count != 0 && !one_in(4));
+      if (rest.count != 0) seat.give_back(rest);
       told_skipped += *skipped;
     } else if (dealt && seat.is_asking() && one_in(3)) {
       seat.take();
@@ -241,6 +248,17 @@ TEST(Dealing, PatientWorkersGetEachSavedTrainOnceUnderRivalDealers) {
     const unsigned lost = world.record();
     expect_each_train_settled_once(world);
     EXPECT_EQ(world.group().skipped, lost);
+  }
+}
+
+TEST(Dealing, WhatIsGivenBackOfABlockGoesToAnotherOrIsSkipped) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    const bool is_patient = seed % 2 == 0;
+    World world(seed, is_patient ? kLongestStreamLag : 200ms);
+    const unsigned lost = world.record(8);
+    expect_each_train_settled_once(world);
+    EXPECT_EQ(world.group().skipped == lost, is_patient);
   }
 }
 

@@ -349,7 +349,10 @@ bool FramesFetch::try_next_archive() {
 // Only the first train that cannot be had is waited for, and none that the catalog calls destroyed.
 bool FramesFetch::is_hopeless(const Verdict& verdict) const {
   const Run& run = session_.run(range_.run);
-  const ModuleSet destroyed = destroyed_modules(run, saved_trains(verdict, step()).front());
+  ModuleSet destroyed;
+  for (const BlockSpan& trains : verdict.alike()) {
+    destroyed = destroyed | destroyed_modules(run, verdict.train + trains.offset * step());
+  }
   const auto is_archive = [](const Export& it) { return it.archive != ArchiveId{}; };
   if ((!has_waited_in_vain_ && destroyed.empty()) || std::ranges::any_of(run.exports, is_archive)) {
     return false;

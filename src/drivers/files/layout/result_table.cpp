@@ -151,9 +151,10 @@ void write_regions(hid_t group, const Run& run, const LedgerRows& rows, Slab sla
 // After an outage, hits may have been chosen by a tuning that the catalog has lost.
 Tuning stated_tuning(const Run& run, const LedgerRow& entry) {
   const Tuning& known = run.tuning_of(entry);
+  const TrainId last = run.last_of(TrainKey{run.id, entry.block_first, entry.block_count});
   const bool is_forgotten = entry.saved() && run.settings.keep != Keep::all &&
-                            entry.train <= run.in_doubt_through &&
-                            !was_made_with(entry.attempt, known);
+                            entry.block_first <= run.in_doubt_through &&
+                            !was_made_with(entry.attempt, run.tuning_of(last, entry.attempt));
   if (!is_forgotten) return known;
   return {.revision = UINT32_MAX,
           .lit_photons = kUnknown,

@@ -41,13 +41,6 @@ bool has_a_sound_block(const Run& run, const Verdict& verdict) {
          std::ranges::all_of(block.gaps, is_sound);
 }
 
-void drop_results_of_older_tuning(const Run& run, Verdict& verdict) {
-  for (std::size_t offset = verdict.results.size(); offset-- > 0;) {
-    if (was_made_with(verdict.attempt, run.tuning_at(verdict.train + offset * run.step()))) return;
-    verdict.results[offset].reset();
-  }
-}
-
 // Trimming may leave only trains that every module lacks. Storage then owes it nothing.
 void drop_pieces_of_no_train(const Run& run, Verdict& verdict) {
   const auto is_saved = [&](BlockSpan it) {
@@ -78,7 +71,6 @@ bool Catalog::execute(Decide& command) {
   const TrainId last = verdict.train + (live.back().offset + live.back().count - 1) * run->step();
   if (is_track(run->id) && last > find(main_of(run->id))->newest_decided) return false;
   if (!meets_floor(*this, *run, verdict)) return false;
-  drop_results_of_older_tuning(*run, verdict);
   drop_pieces_of_no_train(*run, verdict);
   if (verdict.block.count != 0) estimate_time(*run, verdict);  // Of trains that no module has.
   run->verdicts[first] = verdict;

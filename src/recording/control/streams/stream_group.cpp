@@ -14,9 +14,14 @@ using Step = StreamWish::Step;
 constexpr std::size_t kMostOpenTrains = 4096;
 constexpr unsigned kMostStepsAtOnce = 10'000;
 
-// A hand's key counts the trains of its block that are worth taking. Other keys have no count.
-TrainKey first_of(const GroupState::Hand& hand) { return {hand.train.run, hand.train.train}; }
-std::uint32_t trains_in(const GroupState::Hand& hand) { return std::max(hand.train.count, 1U); }
+// A hand's key counts the trains of its block that are worth taking, from its own on.
+TrainKey first_of(TrainKey trains) { return {trains.run, trains.train}; }
+std::uint32_t trains_in(TrainKey trains) { return std::max(trains.count, 1U); }
+std::uint32_t trains_in(const GroupState::Hand& hand) { return trains_in(hand.train); }
+
+void close(GroupState& state, const GroupState::Hand& hand) {
+  std::erase_if(state.open, [&](TrainKey it) { return first_of(it) == first_of(hand.train); });
+}
 
 std::uint32_t count_of(const RecentVerdict& recent) {
   std::uint32_t trains = 0;
@@ -125,20 +130,26 @@ void StreamGroup::review_hands() {
       const bool is_meant = wish.turn == hand.turn && wish.train == hand.train;
       if (hand.taken) {
         stays = !is_meant || wish.step != Step::failing;
-        if (!stays) take_back(hand);
+        if (!stays) take_back(hand, hand.train);
       } else if (is_meant && wish.step == Step::taking) {
-        std::erase(state_.open, first_of(hand));
+        close(state_, hand);
         hand.taken = true;
         hand.skipped = std::exchange(state_.untold, 0);
         state_.taken += trains_in(hand);
         ++state_.changes;
       } else if (is_meant && wish.step == Step::failing) {
-        std::erase(state_.open, first_of(hand));
+        close(state_, hand);
         count_skip(trains_in(hand));
         stays = false;
       } else {
         // A worker that has the verdict may keep the train until its program comes for it.
-        stays = is_awake(worker->second) && (is_meant || recent_.contains(first_of(hand)));
+        stays = is_awake(worker->second) && (is_meant || recent_with(hand.train) != nullptr);
+      }
+    } else if (hand.taken && worker != workers_.end()) {
+      const StreamWish& wish = worker->second.wish;
+      if (wish.rest_turn == hand.turn && wish.rest.count != 0 &&
+          wish.rest.count < hand.train.count) {
+        take_back(hand, wish.rest);
       }
     }
     if (!stays) ++state_.changes;
@@ -152,26 +163,26 @@ void StreamGroup::note_confirmation(GroupState::Hand& hand, bool is_silent) {
   ++state_.changes;
 }
 
-// Its worker is leaving, and has not used the train.
-void StreamGroup::take_back(const GroupState::Hand& hand) {
-  state_.open.insert(state_.open.begin(), first_of(hand));
-  state_.untold += hand.skipped;
-  state_.taken -= trains_in(hand);
-  if (hand.unconfirmed) state_.unconfirmed -= trains_in(hand);
+// Its worker is leaving or too slow, and has not used these trains.
+void StreamGroup::take_back(const GroupState::Hand& hand, TrainKey trains) {
+  state_.open.insert(state_.open.begin(), trains);
+  if (trains == hand.train) state_.untold += hand.skipped;
+  state_.taken -= trains_in(trains);
+  if (hand.unconfirmed) state_.unconfirmed -= trains_in(trains);
 }
 
 // Trains become open only as workers want them, so a backlog takes no room in the state.
 void StreamGroup::review_trains() {
   const auto is_in_hand = [&](TrainKey train) {
     return std::ranges::any_of(state_.hands | std::views::values,
-                               [&](const auto& hand) { return first_of(hand) == train; });
+                               [&](const auto& hand) { return first_of(hand.train) == first_of(train); });
   };
   // Another dealer has seen such a run begin. It has not been deleted: this catalog is behind.
   const auto is_unheard_of = [&](RunId id) { return id > catalog_.newest_run(); };
   state_.changes += std::erase_if(state_.open, [&](TrainKey train) {
     if (is_in_hand(train) || is_unheard_of(train.run)) return false;
     const Run* run = catalog_.find(train.run);
-    if (run == nullptr) count_skip();
+    if (run == nullptr) count_skip(trains_in(train));
     if (run == nullptr || settle_at_once(train, *run)) return true;
     hand_out(train, *run);
     return false;
@@ -214,43 +225,46 @@ void StreamGroup::review_trains() {
 bool StreamGroup::settle_at_once(TrainKey train, const Run& run) {
   if (!run.contains(train.train)) return true;  // A stop has cut it off.
   if (!run.has_verdict(train.train)) return false;
-  const auto saved = recent_.find(train);
-  if (saved == recent_.end()) {
-    if (!goes_with_an_earlier(train.train, run)) count_skip();
+  const RecentVerdict* saved = recent_with(train);
+  if (saved == nullptr) {
+    count_skip(trains_in(train));
     return true;
   }
-  if (host_.now() - saved->second.came <= max_lag()) return false;
-  count_skip(std::max(count_of(saved->second), 1U));
+  if (train.count == 0 && !recent_.contains(train)) return true;  // It goes with an earlier one.
+  if (host_.now() - saved->came <= max_lag()) return false;
+  count_skip(train.count != 0 ? train.count : std::max(count_of(*saved), 1U));
   return true;
 }
 
-bool StreamGroup::goes_with_an_earlier(TrainId train, const Run& run) const {
-  const TrainKey oldest{run.id, run.cell_first(train)};
-  for (auto it = recent_.lower_bound({run.id, train});
+const RecentVerdict* StreamGroup::recent_with(TrainKey train) const {
+  const Run* run = catalog_.find(train.run);
+  const TrainKey oldest{train.run, run == nullptr ? train.train : run->cell_first(train.train)};
+  for (auto it = recent_.upper_bound(first_of(train));
        it != recent_.begin() && (--it)->first >= oldest;) {
-    const std::uint32_t offset = run.offset_in(it->second.verdict, train);
+    if (it->first.train == train.train) return &it->second;
+    const std::uint32_t offset = run->offset_in(it->second.verdict, train.train);
     if (std::ranges::any_of(it->second.worth,
                             [&](BlockSpan span) { return span.contains(offset); })) {
-      return true;
+      return &it->second;
     }
   }
-  return false;
+  return nullptr;
 }
 
 // To the worker that has waited longest.
 void StreamGroup::hand_out(TrainKey train, const Run& run) {
-  if (!recent_.contains(train)) return;
-  const RecentVerdict& recent = recent_.at(train);
+  const RecentVerdict* recent = recent_with(train);
+  if (recent == nullptr) return;
   const WallTime triggered =
-      trigger_time(run.settings, recent.verdict, recent.worth.front().offset);
+      trigger_time(run.settings, recent->verdict, run.offset_in(recent->verdict, train.train));
   auto chosen = workers_.end();
   for (auto it = workers_.begin(); it != workers_.end(); ++it) {
     if (!is_waiting(it->first, it->second) || it->second.joined > triggered) continue;
     if (chosen == workers_.end() || it->second.asked < chosen->second.asked) chosen = it;
   }
   if (chosen == workers_.end()) return;
-  state_.hands[chosen->first] = {chosen->second.wish.turn,
-                                 {train.run, train.train, count_of(recent)}};
+  if (train.count == 0) train.count = count_of(*recent);
+  state_.hands[chosen->first] = {chosen->second.wish.turn, train};
   ++state_.changes;
 }
 
@@ -277,9 +291,8 @@ void StreamGroup::tell_workers(bool all) {
     if (duty_ == Duty::deals) {
       deal.state = state_;
       const auto hand = state_.hands.find(id);
-      if (hand != state_.hands.end() && !hand->second.taken &&
-          recent_.contains(first_of(hand->second))) {
-        deal.verdict = recent_.at(first_of(hand->second)).verdict;
+      if (hand != state_.hands.end() && !hand->second.taken) {
+        if (const RecentVerdict* it = recent_with(hand->second.train)) deal.verdict = it->verdict;
       }
     }
     host_.send({Role::client, id}, deal);

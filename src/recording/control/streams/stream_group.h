@@ -12,7 +12,7 @@ namespace trainline {
 struct RecentVerdict {
   Verdict verdict;
   Instant came;
-  std::vector<BlockSpan> worth;  // Its trains that have a module in step. It is dealt as a whole.
+  std::vector<BlockSpan> worth;  // Its trains that have a module in step. They are dealt together.
 };
 using RecentVerdicts = std::map<TrainKey, RecentVerdict>;  // By the first of those, with no count.
 
@@ -49,11 +49,11 @@ class StreamGroup {
   void begin();
   void review_hands();
   void note_confirmation(GroupState::Hand& hand, bool is_silent);
-  void take_back(const GroupState::Hand& hand);
+  void take_back(const GroupState::Hand& hand, TrainKey trains);
   void review_trains();
   // False if the train has to wait, for its verdict or for a worker.
   bool settle_at_once(TrainKey train, const Run& run);
-  [[nodiscard]] bool goes_with_an_earlier(TrainId train, const Run& run) const;
+  [[nodiscard]] const RecentVerdict* recent_with(TrainKey train) const;
   void hand_out(TrainKey train, const Run& run);
   [[nodiscard]] bool is_waiting(std::uint32_t id, const Worker& worker) const;
   [[nodiscard]] bool anyone_waits() const;

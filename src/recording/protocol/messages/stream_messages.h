@@ -41,7 +41,7 @@ struct GroupState {
   std::uint64_t changes = 0;
   RunId newest_run{};                   // Later runs have not been looked at,
   std::map<RunId, TrainId> next;        // nor have the trains from these on.
-  std::vector<TrainKey> open;           // The others that are neither taken nor skipped.
+  std::vector<TrainKey> open;           // The others that are neither taken nor skipped. One with a count was given back.
   std::map<std::uint32_t, Hand> hands;  // By the worker's client index.
   std::uint64_t taken = 0;
   std::uint64_t skipped = 0;
@@ -71,6 +71,9 @@ struct StreamWish {
   WallTime sent;
   DealerTerm term;
   GroupState state;
+  // The last trains of the block that it took in `rest_turn`, which its program has not had.
+  TrainKey rest;
+  std::uint64_t rest_turn = 0;
 };
 
 // From the dealer.
