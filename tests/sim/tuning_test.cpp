@@ -66,9 +66,10 @@ TEST_P(Retuning, OneThatBeginsInsideAStoredBlockLeavesEachTrainItsResult) {
   EXPECT_EQ(run.tally.complete, 64U);
   EXPECT_EQ(run.harvest.frames, 64U * run.settings.frames());
   EXPECT_EQ(run.filtered_by_older_tuning, 0U);
-  for (TrainId train = from; train <= run.last.value(); ++train) {
+  for (TrainId train = run.first; train <= run.last.value(); ++train) {
     const LedgerRow& row = *hall.checker.deciding({run.id, train})->row(train);
-    EXPECT_EQ(row.result.value().hits, run.settings.frames());
+    EXPECT_EQ(row.frames, row.result.value().hits);
+    EXPECT_EQ(run.tuning_of(row).revision, train < from ? 0U : 1U);
   }
   EXPECT_TRUE(reads_back(run));
 }
