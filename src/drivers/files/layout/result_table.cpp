@@ -152,7 +152,7 @@ void write_regions(hid_t group, const Run& run, const LedgerRows& rows, Slab sla
 Tuning stated_tuning(const Run& run, const LedgerRow& entry) {
   const Tuning& known = run.tuning_of(entry);
   const TrainId last = run.last_of(TrainKey{run.id, entry.block_first, entry.block_count});
-  const bool is_forgotten = entry.saved() && run.settings.keep != Keep::all &&
+  const bool is_forgotten = entry.saved() && run.settings.judges_frames() &&
                             entry.block_first <= run.in_doubt_through &&
                             !was_made_with(entry.attempt, run.tuning_of(last, entry.attempt));
   if (!is_forgotten) return known;
