@@ -149,7 +149,8 @@ void Checker::check_rows(const Run& run, const Train& train) {
 }
 
 void Checker::on_verdict(const Run& run, const Verdict& verdict) {
-  Train train{.verdict = verdict, .committed = world_.wall(), .rows = true_rows(verdict, run.step())};
+  Train train{
+      .verdict = verdict, .committed = world_.wall(), .rows = true_rows(verdict, run.step())};
   check_rows(run, train);
   if (world_.failed()) return;
   const auto entry = trains_.emplace(key_of(run.id, verdict), std::move(train)).first;

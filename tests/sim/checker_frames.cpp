@@ -174,8 +174,7 @@ void Checker::check_frames(const Run& run, const Train& train, const LedgerRow& 
       constants = copy->bytes;
       if (settings.processing != Processing::raw) applied[module] = digest.crc;
     }
-    frames[module] =
-        expected_frames(run, row.train, run.tuning_of(row), module, constants, lit);
+    frames[module] = expected_frames(run, row.train, run.tuning_of(row), module, constants, lit);
   }
 
   // A train in doubt may have been filtered by a tuning that the catalog has forgotten.

@@ -102,7 +102,8 @@ TEST_P(Losses, ATrainOfABlockLosesNoModuleThatItLacked) {
   unsigned gaps_in_destroyed_pieces = 0;
   for (const auto& [key, block] : hall->checker.trains()) {
     ModuleSet destroyed;
-    for (const LedgerRow& row : block.rows) destroyed = destroyed | destroyed_modules(*run, row.train);
+    for (const LedgerRow& row : block.rows)
+      destroyed = destroyed | destroyed_modules(*run, row.train);
     for (const LedgerRow& row : block.rows) {
       EXPECT_EQ(destroyed_modules(*run, row.train), destroyed & row.present());
       gaps_in_destroyed_pieces += (destroyed - row.present()).size();

@@ -211,7 +211,8 @@ std::vector<NodeId> StreamWorker::find_builders(const Run& run, const Verdict& v
   for (TrainRenderer::Order& order : job_->trains) {
     const auto [first, last] = sightings_.equal_range(order.train.key);
     for (const auto& [builder, live] : std::ranges::subrange(first, last) | std::views::values) {
-      if (live.modules != all - order.train.missing || live.tuning != run.tuning_of(order.train.key.train, verdict.attempt))
+      if (live.modules != all - order.train.missing ||
+          live.tuning != run.tuning_of(order.train.key.train, verdict.attempt))
         continue;
       if (std::ranges::count(builders, builder) == 0) builders.push_back(builder);
       order.hits = hits_and_unmeasured(live);

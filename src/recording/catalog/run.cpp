@@ -99,7 +99,8 @@ const StorageTable* Run::table_at(TrainId train) const {
 }
 
 const Tuning& Run::tuning_of(const Verdict& verdict) const {
-  return verdict.saved() ? tuning_of(last_of(verdict), verdict.attempt) : tuning_at(last_of(verdict));
+  return verdict.saved() ? tuning_of(last_of(verdict), verdict.attempt)
+                         : tuning_at(last_of(verdict));
 }
 
 const Tuning& Run::tuning_of(const LedgerRow& row) const {

@@ -9,9 +9,9 @@
 
 #include "catalog/damage.h"
 #include "catalog/ledger_row.h"
+#include "catalog/saved_trains.h"
 #include "storage/calibration.h"
 #include "storage/file_identity.h"
-#include "catalog/saved_trains.h"
 
 namespace trainline {
 namespace {

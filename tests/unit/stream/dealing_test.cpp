@@ -35,10 +35,11 @@ class World {
     for (unsigned step = 0; step < 50; ++step) advance();
     const Beat beat{.period = 10 * kStep};
     const TrainId first = beat.train_at(wall()) + 1;
-    apply(StartRun{1,
-                   {.shape = {1, 1, 1, 1}, .beat = beat, .builders = 2, .storage = 3, .block_trains = block},
-                   first,
-                   first + (kTrains - 1)});
+    apply(StartRun{
+        1,
+        {.shape = {1, 1, 1, 1}, .beat = beat, .builders = 2, .storage = 3, .block_trains = block},
+        first,
+        first + (kTrains - 1)});
     unsigned lost = 0;
     unruly_ = true;
     const unsigned each = std::max(block, 1U);

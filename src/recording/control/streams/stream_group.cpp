@@ -174,8 +174,9 @@ void StreamGroup::take_back(const GroupState::Hand& hand, TrainKey trains) {
 // Trains become open only as workers want them, so a backlog takes no room in the state.
 void StreamGroup::review_trains() {
   const auto is_in_hand = [&](TrainKey train) {
-    return std::ranges::any_of(state_.hands | std::views::values,
-                               [&](const auto& hand) { return first_of(hand.train) == first_of(train); });
+    return std::ranges::any_of(state_.hands | std::views::values, [&](const auto& hand) {
+      return first_of(hand.train) == first_of(train);
+    });
   };
   // Another dealer has seen such a run begin. It has not been deleted: this catalog is behind.
   const auto is_unheard_of = [&](RunId id) { return id > catalog_.newest_run(); };

@@ -39,9 +39,10 @@ struct GroupState {
   };
   DealerTerm term;  // None until the group has begun.
   std::uint64_t changes = 0;
-  RunId newest_run{};                   // Later runs have not been looked at,
-  std::map<RunId, TrainId> next;        // nor have the trains from these on.
-  std::vector<TrainKey> open;           // The others that are neither taken nor skipped. One with a count was given back.
+  RunId newest_run{};             // Later runs have not been looked at,
+  std::map<RunId, TrainId> next;  // nor have the trains from these on.
+  std::vector<TrainKey>
+      open;  // The others that are neither taken nor skipped. One with a count was given back.
   std::map<std::uint32_t, Hand> hands;  // By the worker's client index.
   std::uint64_t taken = 0;
   std::uint64_t skipped = 0;
