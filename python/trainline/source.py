@@ -26,8 +26,9 @@ _OUTCOMES: tuple[_Outcome, ...] = ("stored", "not_due", "no_run")
 class Receipt:
     """For one train that a source has accepted."""
 
-    def __init__(self, train_id: int, core: _core.TrainReceipt) -> None:
+    def __init__(self, train_id: int, core: _core.TrainReceipt, sender: _core.SourceSender) -> None:
         self.train_id = train_id
+        self._sender = sender
         self._core = core
 
     def wait(self, timeout: float | None = None) -> _Outcome:
@@ -35,6 +36,8 @@ class Receipt:
 
         Raises Failed if the run lacks it, and Unknown if there is no verdict in time.
         """
+        if self._core.fate(0) is None:
+            self._sender.hurry(self.train_id)
         _await(lambda seconds: self._core.fate(seconds) is not None, timeout)
         kind, cause = self._core.fate(0) or (None, "it has no verdict yet")
         if kind is not None and kind < len(_OUTCOMES):
@@ -72,7 +75,7 @@ class Source:
         if not isinstance(arrays, Mapping) or arrays.keys() != self.arrays.keys():
             raise Invalid(f"{self.name} needs a dict with just the keys {list(self.arrays)}")
         fitted = [_fitted(key, arrays[key], *spec) for key, spec in self.arrays.items()]
-        return Receipt(train_id, self._core.send(train_id, fitted))
+        return Receipt(train_id, self._core.send(train_id, fitted), self._core)
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits for all trains that have been sent so far.

@@ -40,6 +40,7 @@ add_test(NAME Simulate.Blocks COMMAND simulate --blocks --seeds 1..60)
 add_test(NAME Simulate.BlocksWithTriggers COMMAND simulate --blocks --triggers --seeds 1..100)
 add_test(NAME Simulate.BlocksWithOutages COMMAND simulate --blocks --outages --seeds 1..20)
 add_test(NAME Simulate.BlocksWithMachines COMMAND simulate --blocks --machines --seeds 1..20)
+add_test(NAME Simulate.BlocksWithSources COMMAND simulate --blocks --sources --seeds 1..20)
 add_test(NAME Simulate.Queues COMMAND simulate --queues --seeds 1..40)
 # Under sanitizers these take minutes, so they begin first.
 set_tests_properties(Simulate.Sources Simulate.Outages Simulate.Machines Simulate.Triggers1To250

@@ -87,14 +87,15 @@ void Checker::on_start(const Run& run) {
 }
 
 TrainKey Checker::key_of(RunId run, const Verdict& verdict) const {
-  return {run,
-          verdict.train + verdict.live().at(0).offset * std::uint64_t{config_.detector.beat.step}};
+  const auto known = steps_.find(run);
+  const std::uint64_t step = known == steps_.end() ? config_.detector.beat.step : known->second;
+  return {run, true_rows(verdict, step).at(0).train};
 }
 
 // No cell has more verdicts than trains.
 const Checker::Train* Checker::find_near(TrainKey key,
                                          const std::function<bool(const Train&)>& is_it) const {
-  const unsigned most = config_.hall.block_trains;
+  const unsigned most = std::max(config_.hall.block_trains, longest_cell_);
   auto entry = trains_.lower_bound(key);
   for (unsigned back = 1; back < most && entry != trains_.begin(); ++back) --entry;
   for (unsigned left = 2 * most - 1; left > 0 && entry != trains_.end(); --left, ++entry) {
@@ -151,6 +152,8 @@ void Checker::check_rows(const Run& run, const Train& train) {
 void Checker::on_verdict(const Run& run, const Verdict& verdict) {
   Train train{
       .verdict = verdict, .committed = world_.wall(), .rows = true_rows(verdict, run.step())};
+  steps_[run.id] = run.step();
+  longest_cell_ = std::max(longest_cell_, run.settings.cell_trains());
   check_rows(run, train);
   if (world_.failed()) return;
   const auto entry = trains_.emplace(key_of(run.id, verdict), std::move(train)).first;
@@ -178,9 +181,13 @@ void Checker::read_pieces(const Run& run, Train& train) {
     }
   }
   if (const auto& source = run.settings.source) {
-    saved_of_sources_.emplace(source->name, verdict.train);
-    if (train.pieces.front().text() == true_piece(*source, verdict.train).text()) return;
-    return world_.fail("{} has another train's arrays", show(TrainKey{run.id, verdict.train}));
+    for (const LedgerRow& row : train.rows) {
+      saved_of_sources_.emplace(source->name, row.train);
+      if (arrays_in(train.pieces.front(), row.offset) != arrays_in(true_piece(*source, row.train), 0)) {
+        world_.fail("{} has another train's arrays", show(TrainKey{run.id, row.train}));
+      }
+    }
+    return;
   }
   if (!run.settings.has_own_ids()) check_frames(run, train);  // See triggers.cpp.
 }

@@ -150,6 +150,8 @@ class Checker {
   std::set<std::pair<std::string, TrainId>> saved_of_sources_;
   RunId newest_run_{};
   std::map<RunId, Duration> starts_;
+  std::map<RunId, std::uint64_t> steps_;  // Of those with a verdict, which may since be deleted.
+  unsigned longest_cell_ = 1;
   Duration last_start_{};
   Duration last_confirmation_{};
   bool has_given_up_ = false;

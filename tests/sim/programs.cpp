@@ -38,6 +38,15 @@ Bytes true_piece(const SourceSpec& source, TrainId train) {
   return piece_of_arrays(std::vector<std::span<const std::byte>>(arrays.begin(), arrays.end()));
 }
 
+std::vector<std::string> arrays_in(const Bytes& piece, std::uint32_t offset) {
+  std::vector<std::string> arrays;
+  const PieceIndex index = read_piece_index(piece.span(), piece.size()).value();
+  for (const Chunk& chunk : index.chunks) {
+    if (chunk.train == offset) arrays.emplace_back(piece.text().substr(chunk.offset, chunk.size));
+  }
+  return arrays;
+}
+
 Plan with_a_source(Plan plan) {
   SourceSpec& source = plan.config.sources.emplace_back();
   source.name = "SOURCE/1:output";
@@ -74,6 +83,10 @@ void Programs::trigger(Program& program) {
   const TrainId train = beat.train_at(world_.wall()) + 2;
   // Between runs it sends only a few, to save time.
   if (random.percent(hall_.catalog().open_runs().empty() ? 90 : 10)) return;
+  // Blocks form only if most trains come in order.
+  if (hall_.config.hall.block_trains > 1 && random.percent(80)) {
+    return world_.after(2 * beat.period, [this, &program, train] { send(program, train); });
+  }
   for (unsigned times = random.percent(5) ? 2 : 1; times > 0; --times) {
     const Duration longest =
         random.pick<Duration>({3 * beat.period, program.source.late, program.source.late + 3s});
@@ -91,6 +104,7 @@ void Programs::send(Program& program, TrainId train) {
   world_.note("{} sends train {}: {}", program.source.name, raw(train),
               refusal.value_or("accepted"));
   if (!refusal) program.accepted.try_emplace(train, world_.wall());
+  if (raw(train) % 23 == 0) static_cast<Supplier&>(process->node()).hurry(train);
 
   const auto has_wrong_clock = [this](NodeId node) {
     return hall_.machine(node).clock_error != 0s;

@@ -16,6 +16,8 @@ Plan with_sources(Plan plan, Random& random);
 
 // What a source has measured in this train.
 Bytes true_piece(const SourceSpec& source, TrainId train);
+// Of the train at this offset.
+std::vector<std::string> arrays_in(const Bytes& piece, std::uint32_t offset);
 
 // Gives the hall one source, which is due for every train and has no program but the script.
 Plan with_a_source(Plan plan);

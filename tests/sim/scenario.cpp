@@ -617,10 +617,12 @@ class Scenario {
 
   void check_cost_to_source(TrainKey key, const Checker::Train& train) {
     const Run* track = hall_.catalog().find(key.run);
-    if (track != nullptr && !train.verdict.saved() &&
-        programs_.is_owed(track->settings.source.value(), key.train, train.committed)) {
-      world_.fail("{} was handed in in time, but is missing: {}", show(key),
-                  explain(train.verdict));
+    for (const LedgerRow& row : train.rows) {
+      if (track != nullptr && !row.saved() &&
+          programs_.is_owed(track->settings.source.value(), row.train, train.committed)) {
+        world_.fail("{} was handed in in time, but is missing: {}",
+                    show(TrainKey{key.run, row.train}), explain(row));
+      }
     }
   }
 

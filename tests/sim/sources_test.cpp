@@ -51,6 +51,54 @@ class Sources : public Script {
   Hall& hall = open(with_a_source(small_hall()));
 };
 
+class FastSources : public Script {
+ protected:
+  static Plan fast_hall() {
+    Plan plan = with_a_source(small_hall());
+    plan.config.detector.beat.period = 5ms;
+    plan.config.hall.block_trains = 8;
+    plan.config.hall.trains_per_file = 256;
+    return plan;
+  }
+  const trainline::Run& start_track(unsigned trains) {
+    hall.wait(20s);
+    return *hall.catalog().find(track_id(start(trains).id, 0));
+  }
+  // Until it is stored. It is handed in at its trigger.
+  Duration time_to_store(TrainId train, bool is_awaited) {
+    until_trigger(train);
+    const Duration began = hall.world.now();
+    bool is_stored = false;
+    hand_in(hall, kProgram, train,
+            [&](const TrainFate& fate) { is_stored = fate.kind == TrainFate::Kind::stored; });
+    if (is_awaited) static_cast<Supplier&>(hall.machine(kProgram).process->node()).hurry(train);
+    until([&] { return is_stored; });
+    return hall.world.now() - began;
+  }
+
+  Hall& hall = open(fast_hall());
+};
+
+TEST_P(FastSources, ConsecutiveTrainsShareAVerdictAndSoDoMissingOnes) {
+  const auto& track = start_track(192);
+  for (TrainId train = track.first; train <= track.last.value(); ++train) {
+    until_trigger(train);
+    if (train - track.first < 128 && train - track.first != 40) hand_in(hall, kProgram, train);
+  }
+  rest();
+  EXPECT_EQ(track.tally.complete, 127U);
+  EXPECT_EQ(track.tally.lost, 65U);
+  EXPECT_LE(hall.checker.trains_of({track.id, 0}).size(), 10U);
+}
+
+TEST_P(FastSources, ATrainWaitsOnlyBrieflyForLaterOnesAndNotIfItIsAwaited) {
+  const auto& track = start_track(256);
+  EXPECT_LT(time_to_store(track.first + 1, false), 500ms);
+  EXPECT_LT(time_to_store(track.first + 129, true), 100ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, FastSources, kScriptSeeds);
+
 TEST_P(Sources, UnsentTrainsAreMissingThoughTheQuorumKeepsFailing) {
   const auto& track = start_track(5);
   relapse([&] { return lose_quorum(); }, 4s);

@@ -103,7 +103,7 @@ def measure_hall(work: Workload) -> Figures:
         fetch_s = time.monotonic() - began - verify_s
         hall.kill_everything()  # The check gets all cores, and the memory.
         judgement = judge_run(run.history, hall.truth, fetched)
-        compressed = _compressed_bytes(fetched)
+        compressed = compressed_bytes(fetched)
         speeds = {"fetch_gb_per_s": compressed / 1e9 / fetch_s}
         if verified:  # After a fault, repair may still be under way.
             speeds["verify_gb_per_s"] = on_disk / 1e9 / verify_s
@@ -159,7 +159,7 @@ def bytes_on_disk(hall: Hall, run: Recording) -> int:
     return total
 
 
-def _compressed_bytes(fetched: Path) -> int:
+def compressed_bytes(fetched: Path) -> int:
     total = 0
     for path in fetched.glob("*.h5"):
         for index in read_index(path):

@@ -17,7 +17,7 @@ class HallSpec:
     control: int = 3
     rate_hz: float = 10
     buffer_s: float = 2.0
-    trains_per_file: int = 256
+    trains_per_file: int = 256  # 0 leaves it to the hall.
     replay_file: str | None = None  # The synthetic source plays if there is none.
     hall_keys: Mapping[str, object] = field(default_factory=dict)  # More keys for [hall].
     hosts: Mapping[str, str] = field(default_factory=dict)
@@ -45,7 +45,7 @@ class HallSpec:
             "builders": self.builders,
             "storage": self.storage,
             "control": self.control,
-            "trains_per_file": self.trains_per_file,
+            **({"trains_per_file": self.trains_per_file} if self.trains_per_file else {}),
             **({"block_trains": self.block_trains} if self.block_trains > 1 else {}),
             **self.hall_keys,
         }

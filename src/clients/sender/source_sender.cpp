@@ -103,7 +103,12 @@ class SourceSender::Engine {
     return accepted_;
   }
 
+  void hurry(std::optional<TrainId> train) {
+    host_.post([this, train] { supplier_.hurry(train); });
+  }
+
   bool await_fates(std::uint64_t count, Duration timeout) {
+    hurry(std::nullopt);
     const auto have_come = [&] { return open_.empty() || *open_.begin() >= count; };
     std::unique_lock lock(mutex_);
     changed_.wait_for(lock, timeout, [&] { return have_come() || ended_; });
@@ -225,6 +230,7 @@ std::shared_future<TrainFate> SourceSender::send(
     TrainId train, std::span<const std::span<const std::byte>> arrays) {
   return engine().send(train, arrays);
 }
+void SourceSender::hurry(TrainId train) { engine().hurry(train); }
 std::uint64_t SourceSender::accepted() const { return engine().accepted(); }
 bool SourceSender::await_fates(std::uint64_t count, Duration timeout) {
   return engine().await_fates(count, timeout);

@@ -40,6 +40,7 @@ void bind_sources(py::module_& module) {
           [](SourceSender& sender, double timeout) { sender.await_hall(from_seconds(timeout)); },
           unlocked)
       .def("send", send)
+      .def("hurry", [](SourceSender& sender, std::uint64_t train) { sender.hurry(TrainId{train}); })
       .def("accepted", &SourceSender::accepted)
       .def(
           "await_fates",

@@ -179,7 +179,6 @@ class Attempt {
     ModuleSet modules;
     bool knows_steps = false;
     bool is_in_doubt = false;
-    std::size_t tunings = 0;
     bool operator==(const Grounds&) const = default;
   };
 

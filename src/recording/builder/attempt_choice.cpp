@@ -60,11 +60,9 @@ void Attempt::choose() {
       awaited.empty() || (!undecided_.empty() && (awaited - context_.frontends.gone()).empty());
   if (judged_.empty() || (!grounds_ && !has_grounds && now() < choice_due())) return;
 
-  const Run* run = context_.catalog.find(train_.run);
   // A tuning that holds for these trains was announced well before their triggers.
   const bool is_out_of_touch = grounds_ ? grounds_->is_in_doubt : !context_.hears_the_catalog();
-  const Grounds grounds{judged_, !steps_.empty(), disowned_ || is_out_of_touch,
-                        run == nullptr ? 0 : run->tunings.size()};
+  const Grounds grounds{judged_, !steps_.empty(), disowned_ || is_out_of_touch};
   if (std::exchange(grounds_, grounds) != grounds) {
     list_frames();
     follow_shortlist();

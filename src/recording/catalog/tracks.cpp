@@ -8,6 +8,9 @@
 namespace trainline {
 namespace {
 
+// A source's block costs the hall as much as a module's, so it spans several of the run's cells.
+constexpr std::uint32_t kCellsInSourcesCell = 4;
+
 std::optional<TrainId> first_due(const Run& run, const SourceSpec& source) {
   for (std::uint32_t number = 0; number < source.step; ++number) {
     const TrainId train = run.train_number(number);
@@ -48,6 +51,12 @@ Run make_track(const Run& run, unsigned index, const SourceSpec& source) {
             .first = first,
             .undecided = first,
             .newest_decided = first - 1};
+  if (whole.has_blocks()) {
+    RunSettings& own = track.settings;
+    own.block_trains = std::min(
+        {kCellsInSourcesCell * whole.block_trains / every, own.trains_per_file, kMostBlockTrains});
+    own.trains_per_file -= own.trains_per_file % own.cell_trains();
+  }
   if (!due) track.last = first - 1;
   if (due && run.last) track.last = *run.last - (*run.last - first) % track.step();
   track.unread = first;
@@ -85,13 +94,18 @@ std::optional<WallTime> latest_trigger(const Run& run, TrainId train) {
   return latest_trigger(run.settings.beat, train).value_or(run.settings.beat.trigger_of(train));
 }
 
-void take_time(const Run& run, Verdict& verdict) {
+void take_time(const Run& run, const Run& track, Verdict& verdict) {
   if (!run.settings.has_own_ids()) return;
-  const Verdict* own = run.verdict_of(verdict.train);
-  verdict.time_quality = own != nullptr ? own->at(run.offset_in(*own, verdict.train)).time_quality
-                                        : TimeQuality::estimated;
-  verdict.triggered_at =
-      latest_trigger(run, verdict.train).value_or(run.settings.beat.trigger_of(verdict.train));
+  const auto take = [&](TrainId train, auto& into) {
+    const Verdict* own = run.verdict_of(train);
+    into.time_quality =
+        own != nullptr ? own->at(run.offset_in(*own, train)).time_quality : TimeQuality::estimated;
+    into.triggered_at = latest_trigger(run, train).value_or(run.settings.beat.trigger_of(train));
+  };
+  if (verdict.block.count == 0) return take(verdict.train, verdict);
+  for (std::uint32_t offset = 0; BlockTrain& train : verdict.block.trains) {
+    take(verdict.train + offset++ * track.step(), train);
+  }
 }
 
 }  // namespace trainline

@@ -32,7 +32,7 @@ std::optional<WallTime> latest_trigger(const Run& run, TrainId train);
 // The same for such a detector, by the trains that are known to have come.
 std::optional<WallTime> latest_trigger(const Beat& beat, TrainId train);
 
-// Gives a track's verdict the time that its train has in `run`.
-void take_time(const Run& run, Verdict& verdict);
+// Gives a track's verdict the times that its trains have in `run`.
+void take_time(const Run& run, const Run& track, Verdict& verdict);
 
 }  // namespace trainline

@@ -181,6 +181,29 @@ Bytes piece_of_arrays(std::span<const std::span<const std::byte>> arrays) {
   return piece;
 }
 
+Bytes join_pieces(std::span<const Bytes> trains) {
+  if (trains.size() == 1) return trains.front();
+  PieceIndex all;
+  std::vector<std::span<const std::byte>> chunks;
+  std::uint32_t end = 0;
+  for (std::uint32_t offset = 0; const Bytes& piece : trains) {
+    PieceIndex own = read_piece_index(piece.span(), piece.size()).value();
+    for (Chunk& chunk : own.chunks) {
+      chunks.push_back(piece.span().subspan(chunk.offset, chunk.size));
+      chunk.offset = std::exchange(end, end + chunk.size);
+      chunk.train = offset;
+      all.chunks.push_back(chunk);
+    }
+    ++offset;
+  }
+  const Extras extras = extras_of(all);
+  Bytes joined = Bytes::allocate(end + index_bytes(chunks.size(), extras));
+  std::byte* next = joined.data();
+  for (const std::span<const std::byte> chunk : chunks) next = std::ranges::copy(chunk, next).out;
+  write_index(all, extras, joined.span().subspan(end));
+  return joined;
+}
+
 Bytes encode_index(const PieceIndex& index) {
   const Extras extras = extras_of(index);
   Bytes stored = Bytes::allocate(index_bytes(index.chunks.size(), extras));

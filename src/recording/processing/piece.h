@@ -61,6 +61,9 @@ std::optional<std::size_t> unpadded_bytes(std::span<const std::byte> padded);
 // A source's piece, whose chunks are one train's arrays, as they are and in the source's order.
 Bytes piece_of_arrays(std::span<const std::span<const std::byte>> arrays);
 
+// The piece of a block, from those of its trains.
+Bytes join_pieces(std::span<const Bytes> trains);
+
 // The bytes that end a piece.
 Bytes encode_index(const PieceIndex& index);
 

@@ -64,9 +64,10 @@ std::string_view IdWatch::doubt(const Run& run, TrainId train, WallTime handed_i
   return {};
 }
 
-// A front-end believes a step once the next train has come.
+// A front-end believes a step once the next train has come. No step casts doubt on what was handed
+// in within half a period of the train before it.
 bool IdWatch::would_know(const Run& run, WallTime handed_in, Duration in_touch_for) {
-  return (run.tally.total() != 0 && newest_time(run) > handed_in) ||
+  return (run.tally.total() != 0 && newest_time(run) + run.settings.beat.period / 2 >= handed_in) ||
          in_touch_for > 2 * run.settings.beat.period + kNewsWithin;
 }
 

@@ -11,15 +11,14 @@ namespace {
 
 constexpr Duration kTick = 20ms;
 constexpr Duration kWordOfRunWithin = 2s;  // Of a trigger, while the control nodes answer.
-constexpr std::size_t kMostStoring = 256;
 constexpr std::size_t kMostVisits = 1024;
 constexpr std::size_t kMostSpans = 256;
 constexpr std::size_t kMostQuoted = 8192;  // Dropped trains in one report.
 
-TrainFate fate_of(const Verdict& verdict, Digest own) {
+TrainFate fate_of(const Verdict& verdict, const std::vector<Digest>& own) {
   if (!verdict.saved()) return {TrainFate::Kind::missing, explain(verdict)};
-  if (verdict.pieces.front() == own) return {TrainFate::Kind::stored};
-  return {TrainFate::Kind::missing, "another program has handed in other data for it"};
+  if (std::ranges::count(own, verdict.pieces.front()) != 0) return {TrainFate::Kind::stored};
+  return {TrainFate::Kind::missing, "what another program has handed in for it was stored first"};
 }
 
 // The oldest, and the others in turn, so that a tick's work does not grow with a backlog. `visited`
@@ -51,7 +50,7 @@ std::optional<Supplier::Refusal> Supplier::hand_in(const Arrival& arrival) {
   take_in();
   const TrainId train = arrival.train;
   if (const auto old = held_.find(train);
-      old != held_.end() && old->second.phase == Held::Phase::waiting &&
+      old != held_.end() && old->second.phase <= Held::Phase::ready &&
       config_.detector.gives_train_ids() &&
       reception_.is_after(train, old->second.handed_in + IdWatch::kMostEarly)) {
     if (is_approached(train, old->second)) {
@@ -73,12 +72,23 @@ std::optional<Supplier::Refusal> Supplier::hand_in(const Arrival& arrival) {
 void Supplier::take_in() {
   for (Arrival& arrival : reception_.take_arrivals()) {
     held_.emplace(arrival.train, Held{std::move(arrival.piece), arrival.digest,
-                                      std::move(arrival.done), arrival.at, host_.now()});
+                                      std::move(arrival.done), arrival.at, host_.now()})
+        .first->second.sent_in = {arrival.digest};
     trackless_.insert(arrival.train);
     dropped_.erase(arrival.train);
     advance(arrival.train);
     host_.tick_within(kTick);
   }
+  if (may_cut_) cut_blocks();
+}
+
+void Supplier::hurry(std::optional<TrainId> train) {
+  take_in();
+  const auto end = train ? held_.upper_bound(*train) : held_.end();
+  for (auto it = train ? held_.lower_bound(*train) : held_.begin(); it != end; ++it) {
+    it->second.is_awaited = true;
+  }
+  cut_blocks();
 }
 
 bool Supplier::release_one_without_a_run() {
@@ -120,21 +130,14 @@ std::optional<TrainFate> Supplier::advance(TrainId train, Held& held) {
     if (track == nullptr) return std::nullopt;
   }
   if (track->has_verdict(train)) return look_up(train, held, *track);
-  // The queue drops a verdict whose layout no longer meets the floor.
-  if (held.phase == looking_up ||
-      (held.phase == proposed && !verdicts_.contains({held.track, train}))) {
-    end_attempt(train, held);
-  }
-  if (held.phase <= storing) {
-    if (auto fate = store(train, held, *track)) return fate;
-  }
-  if (held.phase == stored) propose(train, held, *track);
-  return std::nullopt;
+  if (held.phase == in_block) return std::nullopt;
+  if (held.phase == looking_up) held.phase = waiting;
+  return make_ready(train, held, *track);
 }
 
 std::optional<TrainFate> Supplier::find_track(TrainId train, Held& held) {
   if (held.track != RunId{}) {
-    end_attempt(train, held);
+    take_out(train, held);
     held.track = {};
     trackless_.insert(train);
     held.since = host_.now();
@@ -156,97 +159,78 @@ std::optional<TrainFate> Supplier::find_track(TrainId train, Held& held) {
   return std::nullopt;
 }
 
-std::optional<TrainFate> Supplier::store(TrainId train, Held& held, const Run& track) {
-  if (held.phase == Held::Phase::waiting) {
-    const Run& run = *catalog().find(main_of(track.id));
-    // A train that a stop can still cut from its run would stay on the disks unlisted.
-    const bool has_come = train <= run.newest_decided || !is_ahead(train);
-    // The coordinator adopts what it finds on storage, so doubts are settled first.
-    if (run.settings.has_own_ids()) {
-      const std::string_view doubt =
-          ids_.doubt(run, train, held.handed_in, track.settings.source.value().late);
-      if (!doubt.empty()) {
-        note_dropped(train, Reason::doubtful_id);
-        return TrainFate{TrainFate::Kind::missing, std::string(doubt)};
-      }
-      const Duration in_touch_for = host_.now() - std::max(held.since, out_of_touch_at_);
-      if (train > run.newest_decided || !IdWatch::would_know(run, held.handed_in, in_touch_for))
-        return std::nullopt;
-    }
-    if (!has_come || storing_.size() >= kMostStoring) return std::nullopt;
-    storing_.insert(train);
-    held.phase = Held::Phase::storing;
-    held.since = host_.now();
-    held.attempt = AttemptId{host_.random() >> 1U | 2U};  // Never kTrialAttempt.
-    held.delivery = std::make_shared<Delivery>(
-        Delivery::Context{host_, timer_, storage_, log_, config_}, track.settings,
-        PieceKey{track.range_of(train), train, held.attempt}, held.digest.size);
-    held.delivery->grow(0, held.piece, held.digest.crc, /*whole=*/true);
-    held.delivery->close(ModuleSet::first(1));
-  }
-  if (const Layout* layout = held.delivery->stored()) {
-    storage_.note_stored(held.since);
-    held.layout = *layout;
-    end_attempt(train, held);
-    held.phase = Held::Phase::stored;
-    return std::nullopt;
-  }
-  // A run must be able to end while storage takes nothing.
-  const Duration patience = config_.recovery.patience;
-  if (storage_.neglected_for(held.since) < patience || host_.now() - out_of_touch_at_ < patience) {
-    return std::nullopt;
-  }
-  note_dropped(train, Reason::no_storage);
-  return TrainFate{TrainFate::Kind::unknown, "storage did not take it within recovery.patience_s"};
-}
-
-void Supplier::propose(TrainId train, Held& held, const Run& track) {
+std::optional<TrainFate> Supplier::make_ready(TrainId train, Held& held, const Run& track) {
   const Run& run = *catalog().find(main_of(track.id));
-  if (train > run.newest_decided) return;
-  Verdict verdict{.train = train,
-                  .outcome = Outcome::complete,
-                  .attempt = held.attempt,
-                  .frames = track.settings.frames(),
-                  .pieces = {held.digest},
-                  .layout = held.layout,
-                  .parity_is_copy = Delivery::makes_copies(track.settings.shape)};
-  take_time(run, verdict);
-  verdicts_.add({track.id, train}, std::move(verdict));
-  held.phase = Held::Phase::proposed;
+  // A train that a stop can still cut from its run would stay on the disks unlisted.
+  bool is_ready = train <= run.newest_decided || !is_ahead(train);
+  // The coordinator adopts what it finds on storage, so doubts are settled first.
+  if (run.settings.has_own_ids()) {
+    const std::string_view doubt =
+        ids_.doubt(run, train, held.handed_in, track.settings.source.value().late);
+    if (!doubt.empty()) {
+      note_dropped(train, Reason::doubtful_id);
+      return TrainFate{TrainFate::Kind::missing, std::string(doubt)};
+    }
+    const Duration in_touch_for = host_.now() - std::max(held.since, out_of_touch_at_);
+    is_ready =
+        train <= run.newest_decided && IdWatch::would_know(run, held.handed_in, in_touch_for);
+  }
+  if (!is_ready) {
+    take_out(train, held);
+  } else if (std::exchange(held.phase, Held::Phase::ready) != Held::Phase::ready) {
+    ready_.insert(ready_.end(), train);
+    may_cut_ = may_cut_ || held.is_awaited || train == track.cell_last(train) ||
+               held.digest.size >= kFullBlockBytes;
+  }
+  return std::nullopt;
 }
 
 // The verdict came in a snapshot, and may have left the catalog since.
 std::optional<TrainFate> Supplier::look_up(TrainId train, Held& held, const Run& track) {
-  if (const auto found = track.verdicts.find(train); found != track.verdicts.end()) {
-    return fate_of(found->second, held.digest);
-  }
+  if (const Verdict* verdict = track.verdict_of(train)) return fate_of(*verdict, held.sent_in);
   if (held.phase == Held::Phase::looking_up) return *held.found;
-  end_attempt(train, held);
+  take_out(train, held);
   held.phase = Held::Phase::looking_up;
   held.found = std::make_shared<std::optional<TrainFate>>();
+  const auto counts = [train, step = track.step()](const Verdict& it) {
+    return it.train <= train && it.counts_for((train - it.train) / step);
+  };
   reader_.ledger(
       track, track.range_of(train).index,
-      [train, digest = held.digest, found = held.found](const std::optional<LedgerBlock>& block) {
+      [counts, own = held.sent_in, found = held.found](const std::optional<LedgerBlock>& ledger) {
         *found = TrainFate{TrainFate::Kind::unknown, "its verdict cannot be read now"};
-        if (!block) return;
-        const auto verdict = std::ranges::find(*block, train, &Verdict::train);
-        if (verdict != block->end()) *found = fate_of(*verdict, digest);
+        if (!ledger) return;
+        const auto verdict = std::ranges::find_if(*ledger, counts);
+        if (verdict != ledger->end()) *found = fate_of(*verdict, own);
       });
   return *held.found;
 }
 
-void Supplier::end_attempt(TrainId train, Held& held) {
-  if (const auto delivery = std::exchange(held.delivery, nullptr)) {
-    delivery->cancel_transfers();
-    storing_.erase(train);
+// They would get there within a tick, for which a program that awaits each train has no time.
+void Supplier::advance_unblocked() {
+  const auto span = std::exchange(unblocked_, {});
+  if (!span) return;
+  for (auto it = held_.lower_bound(span->first); it != held_.end() && it->first <= span->second;) {
+    const TrainId train = it->first;
+    if (it->second.phase == Held::Phase::waiting) {
+      advance(train);
+    } else if (it->second.phase == Held::Phase::in_block) {
+      if (blocks_.at(it->second.block).last == train) advance_block(it->second.block);
+    }
+    it = held_.upper_bound(train);
   }
-  verdicts_.remove({held.track, train});
+  if (may_cut_) cut_blocks();
+}
+
+void Supplier::take_out(TrainId train, Held& held) {
+  if (held.phase == Held::Phase::in_block) end_block(held.block);
+  if (held.phase == Held::Phase::ready) ready_.erase(train);
   held.phase = Held::Phase::waiting;
 }
 
 void Supplier::release(TrainId train, const TrainFate& fate) {
+  take_out(train, held_.at(train));
   Held held = std::move(held_.extract(train).mapped());
-  end_attempt(train, held);
   trackless_.erase(train);
   reception_.release(train, held.digest);
   held.done(fate);
@@ -260,20 +244,33 @@ void Supplier::note_dropped(TrainId train, Reason reason) {
 void Supplier::on_command(const Command& command) {
   const auto* decide = std::get_if<Decide>(&command);
   if (decide == nullptr) return;
-  const auto found = held_.find(decide->verdict.train);
-  if (found != held_.end() && found->second.track == decide->run &&
-      found->second.uid == catalog().find(decide->run)->uid) {
-    decided_.emplace(found->first, fate_of(decide->verdict, found->second.digest));
+  const Run& run = *catalog().find(decide->run);
+  if (is_track(run.id) && (!run.settings.source || run.settings.source->name != reception_.source().name)) return;
+  const Verdict& verdict = decide->verdict;
+  const TrainId last = run.last_of(verdict);
+  if (!is_track(run.id)) {
+    // A train may have waited for the one after it (IdWatch::would_know).
+    TrainId first = verdict.train - run.step();
+    if (unblocked_) first = std::min(first, unblocked_->first);
+    unblocked_ = {first, std::max(last, unblocked_ ? unblocked_->second : last)};
+    return;
+  }
+  for (auto it = held_.lower_bound(verdict.train); it != held_.end() && it->first <= last; ++it) {
+    const auto& [train, held] = *it;
+    if (held.track == run.id && held.uid == run.uid && verdict.counts_for(run.offset_in(verdict, train))) {
+      decided_.emplace(train, fate_of(verdict, held.sent_in));
+    }
   }
 }
 
 void Supplier::on_transfer_ended(NodeId node, const PieceKey& key, bool accepted) {
   timer_.on_ended(node.index, key, accepted);
-  const auto found = held_.find(key.train);
-  if (found == held_.end() || !found->second.delivery || found->second.attempt != key.attempt)
-    return;
-  found->second.delivery->on_ended(node.index, key.part, accepted);
-  if (accepted) advance(key.train);
+  const auto found = blocks_.find(key.train);
+  if (found == blocks_.end()) return;
+  const Block& block = found->second;
+  if (!block.delivery || block.verdict.attempt != key.attempt) return;
+  block.delivery->on_ended(node.index, key.part, accepted);
+  if (accepted) advance_block(key.train);
 }
 
 void Supplier::fill_in(Report& report) const {
@@ -301,6 +298,7 @@ void Supplier::on_message(NodeId from, const Message& message, const Bytes& payl
   if (learn_of_the_hall(from, message, payload)) {
     for (const auto& [train, fate] : std::exchange(decided_, {})) release(train, fate);
     if (mirror_.newest_train()) ids_.note(*mirror_.newest_train());
+    advance_unblocked();
     is_ready_ = is_ready_ || (knows_the_time_ && mirror_.synced());
   } else if (from.role == Role::storage) {
     storage_.heard_from(from.index);
@@ -319,7 +317,7 @@ void Supplier::on_link(NodeId peer, bool up) {
   sender_.on_link(peer, up);
   if (peer.role != Role::storage || !up) return;
   for (const TrainId train : storing_) {
-    held_.at(train).delivery->forget_acknowledgements(peer.index);
+    blocks_.at(train).delivery->forget_acknowledgements(peer.index);
   }
 }
 
@@ -331,7 +329,9 @@ Duration Supplier::on_tick() {
   verdicts_.on_tick();
   if (!mirror_.synced() || !mirror_.in_contact()) out_of_touch_at_ = host_.now();
   for (const TrainId train : next_to_visit(held_, held_visited_)) advance(train);
-  for (const TrainId train : storing_) held_.at(train).delivery->tend();
+  for (const TrainId first : next_to_visit(blocks_, block_visited_)) advance_block(first);
+  cut_blocks();
+  for (const TrainId first : storing_) blocks_.at(first).delivery->tend();
   for (const TrainId train : next_to_visit(dropped_, dropped_visited_)) {
     const Run* track = track_for(train);
     if (track == nullptr || catalog().is_closed({track->id, train})) dropped_.erase(train);

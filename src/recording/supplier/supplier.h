@@ -17,7 +17,7 @@
 namespace trainline {
 
 // The node inside a program that hands in one source's arrays. It is that source's front-end and
-// builder in one: it keeps each train, sends its piece and parity to storage with a Delivery,
+// builder in one: it keeps each train, cuts consecutive ones into a block if its track has blocks, sends that piece and parity to storage with a Delivery,
 // proposes the verdict in the source's track (catalog/tracks.h), and lets go once that is decided.
 //
 // Whether a train is late is settled as it is handed in. From then on its reports keep the
@@ -38,6 +38,8 @@ class Supplier : public Node {
   void take_in();
   // Both in one.
   std::optional<Refusal> hand_in(const Arrival& arrival);
+  // Somebody waits for this train's fate, or for all, so it does not wait for its block to fill.
+  void hurry(std::optional<TrainId> train);
   // Gives up all trains, and tells the control nodes not to wait for this program.
   void leave();
 
@@ -49,20 +51,32 @@ class Supplier : public Node {
   }
 
  private:
+  // A block ends once it has this many bytes.
+  static constexpr std::size_t kFullBlockBytes = 256 << 10;
+
   struct Held {
-    enum class Phase : std::uint8_t { waiting, storing, stored, proposed, looking_up };
+    enum class Phase : std::uint8_t { waiting, ready, in_block, looking_up };
     Bytes piece;
     Digest digest;
     Reception::Done done;
     WallTime handed_in;  // By the hall's time.
-    Instant since;       // When it was handed in or triggered, and later when its storing began.
+    Instant since;       // When it was handed in or triggered.
     Phase phase = Phase::waiting;
+    bool is_awaited = false;
     RunId track{};  // None while no run is known to have the train.
     RunUid uid{};
-    AttemptId attempt{};
-    std::shared_ptr<Delivery> delivery;               // While it is being stored.
-    Layout layout;                                    // Once it has been.
+    TrainId block{};                                  // Its first train.
+    std::vector<Digest> sent_in;                      // Its own piece, and those of its blocks so far.
     std::shared_ptr<std::optional<TrainFate>> found;  // In its ledger, while that is looked up.
+  };
+  // One attempt at consecutive trains, or at a single one. It ends once any of them leaves it.
+  struct Block {
+    TrainKey key;
+    TrainId last{};
+    Verdict verdict;
+    Instant since;
+    std::shared_ptr<Delivery> delivery;  // While it is being stored.
+    bool is_proposed = false;
   };
 
   [[nodiscard]] const Catalog& catalog() const { return mirror_.catalog(); }
@@ -83,12 +97,21 @@ class Supplier : public Node {
   // Each of these gives the train's fate, if it has now met one.
   std::optional<TrainFate> advance(TrainId train, Held& held);
   std::optional<TrainFate> find_track(TrainId train, Held& held);
-  std::optional<TrainFate> store(TrainId train, Held& held, const Run& track);
+  std::optional<TrainFate> make_ready(TrainId train, Held& held, const Run& track);
   std::optional<TrainFate> look_up(TrainId train, Held& held, const Run& track);
-  void propose(TrainId train, Held& held, const Run& track);
-  void end_attempt(TrainId train, Held& held);
+  void advance_unblocked();
+  void take_out(TrainId train, Held& held);
   void release(TrainId train, const TrainFate& fate);
   void note_dropped(TrainId train, Reason reason);
+
+  // These are in supplier_blocks.cpp.
+  void cut_blocks();
+  void begin_block(const Run& track, TrainId first, std::uint32_t trains);
+  void advance_block(TrainId first);
+  void give_up_if_neglected(const Block& block);
+  void stop_storing(Block& block);
+  void end_block(TrainId first);
+
   // True if the message was for the mirror.
   bool learn_of_the_hall(NodeId from, const Message& message, const Bytes& payload);
   void on_command(const Command& command);
@@ -111,10 +134,16 @@ class Supplier : public Node {
   VerdictQueue verdicts_{host_, mirror_, 0};
   std::map<TrainId, Held> held_;
   std::set<TrainId> trackless_;
-  std::set<TrainId> storing_;
+  std::set<TrainId> ready_;
+  bool may_cut_ = false;             // A train has become ready that may end a block.
+  std::map<TrainId, Block> blocks_;  // By their first trains.
+  std::set<TrainId> storing_;        // Those that have a Delivery.
   std::map<TrainId, TrainFate> decided_;  // To be released once the reception is unlocked.
   std::map<TrainId, Reason> dropped_;     // Of open tracks, for the coordinator to quote.
+  // The held trains that the run's last verdicts may have let go on.
+  std::optional<std::pair<TrainId, TrainId>> unblocked_;
   TrainId held_visited_{};
+  TrainId block_visited_{};
   TrainId dropped_visited_{};
   Instant out_of_touch_at_{};
   bool knows_the_time_ = false;

@@ -8,38 +8,47 @@ namespace trainline {
 
 SourceReader::SourceReader(const std::filesystem::path& folder, RunId track)
     : index_(folder, track) {
-  if (!index_.files.empty()) source_ = seal_of(0)->described().settings.source;
+  if (!index_.files.empty()) source_ = open(0).seal.described().settings.source;
 }
 
-std::shared_ptr<const Seal> SourceReader::seal_of(std::size_t file) {
-  const std::scoped_lock lock(mutex_);
-  if (!last_seal_.second || last_seal_.first != file) {
-    last_seal_ = {file, std::make_shared<const Seal>(index_.seal_of(index_.files[file].at(0)))};
+SourceReader::OpenFile& SourceReader::open(std::size_t file) {
+  if (!open_ || open_->number != file) {
+    Seal seal = index_.seal_of(index_.files[file].at(0));
+    open_ = {.number = file, .stretches = seal.stretches(), .seal = std::move(seal)};
   }
-  return last_seal_.second;
+  return *open_;
+}
+
+bool SourceReader::load(OpenFile& file, const PieceKey& key) const {
+  if (file.piece && file.piece->info.key == key) return file.index.has_value();
+  const auto entry = std::ranges::lower_bound(file.seal.entries, key, {},
+                                              [](const Seal::Entry& it) { return it.info.key; });
+  if (entry == file.seal.entries.end() || entry->info.key != key) return false;
+  const std::filesystem::path path = index_.folder / index_.files[file.number].at(0).name;
+  file.piece =
+      read_record(DiskFile(path, DiskFile::Mode::read_only), entry->piece_offset(), entry->info);
+  if (!file.piece) return false;
+  file.index = read_piece_index(file.piece->bytes.span(), file.piece->bytes.size());
+  return file.index.has_value();
 }
 
 std::vector<Bytes> SourceReader::read(TrainId train) {
-  const auto file = index_.trains.find(train);
-  if (!file) return {};
-  const std::string& name = index_.files[*file].at(0).name;
-  const std::shared_ptr<const Seal> seal = seal_of(*file);
-  const auto entry = std::ranges::lower_bound(
-      seal->entries, train, {}, [](const Seal::Entry& it) { return it.info.key.train; });
-  std::optional<Piece> piece;
-  if (entry != seal->entries.end() && entry->info.key.train == train) {
-    piece = read_record(DiskFile(index_.folder / name, DiskFile::Mode::read_only),
-                        entry->piece_offset(), entry->info);
+  const auto number = index_.trains.find(train);
+  if (!number) return {};
+  const std::scoped_lock lock(mutex_);
+  OpenFile& file = open(*number);
+  const auto stretch = std::ranges::lower_bound(file.stretches, train, {}, &PieceStretch::last);
+  if (stretch == file.stretches.end() || stretch->first() > train ||
+      !load(file, stretch->key(file.seal.key))) {
+    throw std::runtime_error(fmt::format("{} is damaged: train {} fails its checksum",
+                                         index_.files[*number].at(0).name, raw(train)));
   }
-  const auto index =
-      piece ? read_piece_index(piece->bytes.span(), piece->bytes.size()) : std::nullopt;
-  if (!piece || !index) {
-    throw std::runtime_error(
-        fmt::format("{} is damaged: train {} fails its checksum", name, raw(train)));
-  }
+  const auto offset = static_cast<std::uint32_t>((train - stretch->block) / stretch->step);
   std::vector<Bytes> arrays;
-  for (const Chunk& chunk : index->chunks)
-    arrays.push_back(piece->bytes.slice(chunk.offset, chunk.size));
+  for (const Chunk& chunk :
+       std::ranges::equal_range(file.index.value().chunks, offset, {}, &Chunk::train)) {
+    arrays.push_back(file.piece.value().bytes.slice(chunk.offset, chunk.size));
+  }
   return arrays;
 }
 

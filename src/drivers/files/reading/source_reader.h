@@ -23,12 +23,22 @@ class SourceReader {
   std::vector<Bytes> read(TrainId train);
 
  private:
-  std::shared_ptr<const Seal> seal_of(std::size_t file);
+  struct OpenFile {
+    std::size_t number = 0;
+    std::vector<PieceStretch> stretches;
+    Seal seal;
+    std::optional<Piece> piece;  // The last that was read, which may have the next train too.
+    std::optional<PieceIndex> index;
+  };
+
+  OpenFile& open(std::size_t file);
+  // False if the piece is damaged.
+  bool load(OpenFile& file, const PieceKey& key) const;
 
   ReadingIndex index_;
   std::optional<SourceSpec> source_;
   std::mutex mutex_;
-  std::pair<std::size_t, std::shared_ptr<const Seal>> last_seal_;
+  std::optional<OpenFile> open_;
 };
 
 }  // namespace trainline

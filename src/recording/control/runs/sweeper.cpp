@@ -268,7 +268,15 @@ void Sweeper::decide(const Survey& survey, const std::vector<Orphan>& orphans) {
 
 void Sweeper::lose(const Run& run, const Verdict& loss, std::span<const Orphan> alike,
                    const ReportEdges& edges, std::vector<Verdict>& verdicts) const {
-  if (is_track(run.id)) return verdicts.push_back(loss);
+  if (is_track(run.id)) {
+    for (const Orphan& orphan : alike) {
+      Verdict own = loss;
+      own.train = orphan.train;
+      take_time(*keeper_.catalog().find(main_of(run.id)), run, own);
+      add_lost(run, std::move(own), verdicts);
+    }
+    return;
+  }
   std::optional<Verdict> explained;
   for (const Orphan& orphan : alike) {
     if (!explained || edges.part(explained->train, orphan.train)) {
@@ -367,7 +375,7 @@ std::optional<Verdict> Sweeper::decide(const Run& run, const Survey& survey, Sto
                      .outcome = Outcome::lost,
                      .reason = is_unproven ? Reason::given_up : orphan.reason};
   Verdict verdict = adoption.safe.value_or(lost);
-  if (is_track(run.id)) take_time(*keeper_.catalog().find(main_of(run.id)), verdict);
+  if (is_track(run.id)) take_time(*keeper_.catalog().find(main_of(run.id)), run, verdict);
   if (verdict.outcome != Outcome::complete) {
     verdict.more_on = nodes_with_more(run, survey, orphan.train, verdict);
     verdict.maybe_more_on = unheard | (all & survey.failed);
