@@ -165,6 +165,7 @@ def main() -> None:
     add("--cols", type=int, default=16, help="of a module")
     add("--builders", type=int, default=4, help="nodes")
     add("--storage", type=int, default=4, help="nodes")
+    add("--trains-per-file", type=int, default=0, help="0 leaves it to the hall")
     add("--sources", type=int, default=0, help="programs that hand in one number for each train")
     add("--window", type=float, default=60, help="the seconds that count as a minute")
     add("--data-dir", type=Path, default=Path(tempfile.gettempdir()), help="the disk to write to")
@@ -177,7 +178,7 @@ def main() -> None:
         options.builders,
         options.storage,
         rate_hz=options.rate,
-        trains_per_file=0,
+        trains_per_file=options.trains_per_file,
         extra_toml="".join(source.format(_source_name(it)) for it in range(options.sources)),
         block_trains=1 << int(options.rate / 40).bit_length(),
     )

@@ -66,7 +66,8 @@ void Supplier::begin_block(const Run& track, TrainId first, std::uint32_t trains
                   .outcome = Outcome::complete,
                   .attempt = AttemptId{host_.random() >> 1U | 2U},  // Never kTrialAttempt.
                   .frames = arrays * trains,
-                  .pieces = {digest}};
+                  .pieces = {digest},
+                  .parity_is_copy = Delivery::makes_copies(track.settings.shape)};
   if (track.settings.has_blocks()) verdict.block = {trains, {trains, BlockTrain{arrays}}};
   const auto delivery = std::make_shared<Delivery>(
       Delivery::Context{host_, timer_, storage_, log_, config_}, track.settings,
