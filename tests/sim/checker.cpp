@@ -183,7 +183,8 @@ void Checker::read_pieces(const Run& run, Train& train) {
   if (const auto& source = run.settings.source) {
     for (const LedgerRow& row : train.rows) {
       saved_of_sources_.emplace(source->name, row.train);
-      if (arrays_in(train.pieces.front(), row.offset) != arrays_in(true_piece(*source, row.train), 0)) {
+      if (arrays_in(train.pieces.front(), row.offset) !=
+          arrays_in(true_piece(*source, row.train), 0)) {
         world_.fail("{} has another train's arrays", show(TrainKey{run.id, row.train}));
       }
     }

@@ -33,7 +33,8 @@ class SourceSender {
   // hall, and throws if the train is refused.
   std::shared_future<TrainFate> send(TrainId train,
                                      std::span<const std::span<const std::byte>> arrays);
-  // Call it before waiting for a fate. The train may otherwise wait 0.3 s for later ones to join it.
+  // Call it before waiting for a fate. The train may otherwise wait 0.3 s for later ones to join
+  // it.
   void hurry(TrainId train);
   // How many trains have been accepted so far.
   [[nodiscard]] std::uint64_t accepted() const;

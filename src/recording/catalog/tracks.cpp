@@ -103,7 +103,7 @@ void take_time(const Run& run, const Run& track, Verdict& verdict) {
     into.triggered_at = latest_trigger(run, train).value_or(run.settings.beat.trigger_of(train));
   };
   if (verdict.block.count == 0) return take(verdict.train, verdict);
-  for (std::uint32_t offset = 0; BlockTrain& train : verdict.block.trains) {
+  for (std::uint32_t offset = 0; BlockTrain & train : verdict.block.trains) {
     take(verdict.train + offset++ * track.step(), train);
   }
 }

@@ -71,8 +71,9 @@ std::optional<Supplier::Refusal> Supplier::hand_in(const Arrival& arrival) {
 
 void Supplier::take_in() {
   for (Arrival& arrival : reception_.take_arrivals()) {
-    held_.emplace(arrival.train, Held{std::move(arrival.piece), arrival.digest,
-                                      std::move(arrival.done), arrival.at, host_.now()})
+    held_
+        .emplace(arrival.train, Held{std::move(arrival.piece), arrival.digest,
+                                     std::move(arrival.done), arrival.at, host_.now()})
         .first->second.sent_in = {arrival.digest};
     trackless_.insert(arrival.train);
     dropped_.erase(arrival.train);
@@ -245,7 +246,9 @@ void Supplier::on_command(const Command& command) {
   const auto* decide = std::get_if<Decide>(&command);
   if (decide == nullptr) return;
   const Run& run = *catalog().find(decide->run);
-  if (is_track(run.id) && (!run.settings.source || run.settings.source->name != reception_.source().name)) return;
+  if (is_track(run.id) &&
+      (!run.settings.source || run.settings.source->name != reception_.source().name))
+    return;
   const Verdict& verdict = decide->verdict;
   const TrainId last = run.last_of(verdict);
   if (!is_track(run.id)) {
@@ -257,7 +260,8 @@ void Supplier::on_command(const Command& command) {
   }
   for (auto it = held_.lower_bound(verdict.train); it != held_.end() && it->first <= last; ++it) {
     const auto& [train, held] = *it;
-    if (held.track == run.id && held.uid == run.uid && verdict.counts_for(run.offset_in(verdict, train))) {
+    if (held.track == run.id && held.uid == run.uid &&
+        verdict.counts_for(run.offset_in(verdict, train))) {
       decided_.emplace(train, fate_of(verdict, held.sent_in));
     }
   }

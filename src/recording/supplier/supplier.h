@@ -17,8 +17,9 @@
 namespace trainline {
 
 // The node inside a program that hands in one source's arrays. It is that source's front-end and
-// builder in one: it keeps each train, cuts consecutive ones into a block if its track has blocks, sends that piece and parity to storage with a Delivery,
-// proposes the verdict in the source's track (catalog/tracks.h), and lets go once that is decided.
+// builder in one: it keeps each train, cuts consecutive ones into a block if its track has blocks,
+// sends that piece and parity to storage with a Delivery, proposes the verdict in the source's
+// track (catalog/tracks.h), and lets go once that is decided.
 //
 // Whether a train is late is settled as it is handed in. From then on its reports keep the
 // coordinator from calling it missing, however long the hall takes (control/runs/suppliers.h).
@@ -65,8 +66,8 @@ class Supplier : public Node {
     bool is_awaited = false;
     RunId track{};  // None while no run is known to have the train.
     RunUid uid{};
-    TrainId block{};                                  // Its first train.
-    std::vector<Digest> sent_in;                      // Its own piece, and those of its blocks so far.
+    TrainId block{};              // Its first train.
+    std::vector<Digest> sent_in;  // Its own piece, and those of its blocks so far.
     std::shared_ptr<std::optional<TrainFate>> found;  // In its ledger, while that is looked up.
   };
   // One attempt at consecutive trains, or at a single one. It ends once any of them leaves it.
@@ -135,9 +136,9 @@ class Supplier : public Node {
   std::map<TrainId, Held> held_;
   std::set<TrainId> trackless_;
   std::set<TrainId> ready_;
-  bool may_cut_ = false;             // A train has become ready that may end a block.
-  std::map<TrainId, Block> blocks_;  // By their first trains.
-  std::set<TrainId> storing_;        // Those that have a Delivery.
+  bool may_cut_ = false;                  // A train has become ready that may end a block.
+  std::map<TrainId, Block> blocks_;       // By their first trains.
+  std::set<TrainId> storing_;             // Those that have a Delivery.
   std::map<TrainId, TrainFate> decided_;  // To be released once the reception is unlocked.
   std::map<TrainId, Reason> dropped_;     // Of open tracks, for the coordinator to quote.
   // The held trains that the run's last verdicts may have let go on.

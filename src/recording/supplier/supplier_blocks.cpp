@@ -32,8 +32,8 @@ void Supplier::cut_blocks() {
     std::uint32_t trains = 0;
     std::size_t bytes = 0;
     bool is_due = false;
-    for (TrainId train = first; next != ready_.end() && *next == train && train <= end &&
-                                bytes < kFullBlockBytes;
+    for (TrainId train = first;
+         next != ready_.end() && *next == train && train <= end && bytes < kFullBlockBytes;
          train = train + track->step(), ++next, ++trains) {
       const Held& held = held_.at(train);
       if (held.uid != head.uid) break;
@@ -116,7 +116,8 @@ void Supplier::give_up_if_neglected(const Block& block) {
        train = train + track.step()) {
     if (track.has_verdict(train)) continue;
     note_dropped(train, Reason::no_storage);
-    release(train, {TrainFate::Kind::unknown, "storage did not take it within recovery.patience_s"});
+    release(train,
+            {TrainFate::Kind::unknown, "storage did not take it within recovery.patience_s"});
   }
 }
 
