@@ -32,8 +32,11 @@ void Attempt::on_offer(unsigned module, const Offer& offer) {
     advance();
     return;
   }
-  const std::uint32_t basis = assembly_->train(0).recipe()->bases[module];
-  if (std::ranges::count(offer.recountable, basis) != std::ssize(offer.recountable)) {
+  const auto is_in_tune = [&](std::uint32_t basis) {
+    return std::ranges::any_of(assembly_->recipes(),
+                               [&](const Recipe* it) { return it->bases[module] == basis; });
+  };
+  if (!std::ranges::all_of(offer.recountable, is_in_tune)) {
     context_.delivery.host.send(frontend_node(module), Recount{train_});
     return on_later(module);
   }
@@ -147,7 +150,7 @@ void Attempt::redo(BlockAssembly::Trains trains) {
           });
         });
   };
-  context_.analyst.when_equipped({assembly_, &assembly_->train(0)}, module, go);
+  context_.analyst.when_equipped(assembly_, module, go);
 }
 
 // A front-end whose catalog gives the run other constants has made a piece that is of no use.
