@@ -9,6 +9,9 @@
 namespace trainline {
 namespace {
 
+// A source's block costs the hall as much as a module's, so it spans several of the run's cells.
+constexpr std::uint32_t kCellsInSourcesCell = 4;
+
 std::optional<TrainId> first_due(const Run& run, const SourceSpec& source) {
   for (std::uint32_t number = 0; number < source.step; ++number) {
     const TrainId train = run.train_number(number);
@@ -48,7 +51,7 @@ Run make_track(const Run& run, unsigned index, const SourceSpec& source) {
   const std::optional<TrainId> due = first_due(run, source);
   const TrainId first = due.value_or(run.first);
   const std::uint32_t every = trains_per_due(whole, source);
-  const RunSettings settings{
+  RunSettings settings{
       .shape = {.modules = 1,
                 .frames = static_cast<std::uint32_t>(source.arrays.size()),
                 .rows = 1,
@@ -65,6 +68,11 @@ Run make_track(const Run& run, unsigned index, const SourceSpec& source) {
       .identified_by = whole.identified_by,
       .source = source,
       .required = source.required};
+  if (whole.has_blocks()) {
+    settings.block_trains = std::min({kCellsInSourcesCell * whole.block_trains / every,
+                                      settings.trains_per_file, kMostBlockTrains});
+    settings.trains_per_file -= settings.trains_per_file % settings.cell_trains();
+  }
   return begin_track(run, index, settings, due);
 }
 
@@ -127,13 +135,18 @@ std::optional<WallTime> latest_trigger(const Run& run, TrainId train) {
   return latest_trigger(run.settings.beat, train).value_or(run.settings.beat.trigger_of(train));
 }
 
-void take_time(const Run& run, Verdict& verdict) {
+void take_time(const Run& run, const Run& track, Verdict& verdict) {
   if (!run.settings.has_own_ids()) return;
-  const Verdict* own = run.verdict_of(verdict.train);
-  verdict.time_quality = own != nullptr ? own->at(run.offset_in(*own, verdict.train)).time_quality
-                                        : TimeQuality::estimated;
-  verdict.triggered_at =
-      latest_trigger(run, verdict.train).value_or(run.settings.beat.trigger_of(verdict.train));
+  const auto take = [&](TrainId train, auto& into) {
+    const Verdict* own = run.verdict_of(train);
+    into.time_quality =
+        own != nullptr ? own->at(run.offset_in(*own, train)).time_quality : TimeQuality::estimated;
+    into.triggered_at = latest_trigger(run, train).value_or(run.settings.beat.trigger_of(train));
+  };
+  if (verdict.block.count == 0) return take(verdict.train, verdict);
+  for (std::uint32_t offset = 0; BlockTrain & train : verdict.block.trains) {
+    take(verdict.train + offset++ * track.step(), train);
+  }
 }
 
 }  // namespace trainline
