@@ -71,7 +71,10 @@ def test_two_detectors_have_their_own_constants_and_tuning_and_share_one_folder(
         offsets = file["offset"][:].swapaxes(0, 1)
     fetched = trainline.open_run(folder)
     assert fetched.detectors[SECOND].trains == tuple(due)
-    assert np.array_equal(fetched.frames(due[0]), science.true_frames(hall, run)[due[0] - run["first_train"]].swapaxes(0, 1))
+    assert np.array_equal(
+        fetched.frames(due[0]),
+        science.true_frames(hall, run)[due[0] - run["first_train"]].swapaxes(0, 1),
+    )
     for train in due:
         expected = (true_frames(hall, train) - offsets).astype("int16")
         assert np.array_equal(fetched.frames(train, detector=SECOND), expected)
@@ -146,7 +149,10 @@ builders = 1
     eiger.series("A", images)
     summary = hall.cli("run", "wait", run["run"]).one()
     assert summary["complete"] == 10
-    assert {name: it["stored"] for name, it in summary["sources"].items()} == {SECOND: 5, "EIGER": 10}
+    assert {name: it["stored"] for name, it in summary["sources"].items()} == {
+        SECOND: 5,
+        "EIGER": 10,
+    }
 
     science.fetch(hall, run, tmp_path / "fetched")
     fetched = trainline.open_run(tmp_path / "fetched")
