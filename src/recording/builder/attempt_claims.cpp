@@ -80,13 +80,14 @@ Instant Attempt::next_timeout() const {
     if (timeout >= time) next = std::min(next, timeout);
   };
   at(outbid_until_);
+  at(choice_due());
   if (phase_ <= Phase::pulling) {
     at(started_ + context_.times.takeover + lag());
     at(started_ + context_.times.lease + lag());
     for (const Limit& limit : limits()) at(started_ + limit.age);
     for (const unsigned module : silent_for(context_.times.lease).members()) {
-      at(std::max(context_.meter.heard(module), started_) + longest_silence() +
-         context_.delivery.host.lag_of(frontend_node(module)));
+      at(std::max(context_.meter.heard(module), intakes_[module].awaited_since) +
+         longest_silence() + context_.delivery.host.lag_of(frontend_node(module)));
     }
   } else {
     at(awaits_stages() ? time : pulled_at_ + storing_time_);
@@ -144,17 +145,17 @@ std::vector<Claim> Attempt::renew_claims(Duration finish, bool is_queued) {
 
   const ModuleSet unheard = silent_for(times.takeover);
   std::vector<Claim> all(
-      shape_.modules,
-      {.train = train_,
-       .stage = *claimed_stage_,
-       .need = Claim::Need::pulling,
-       .copy = is_copy_,
-       .overloaded = most_are_pressed() && stragglers_.empty(),
-       .whole = static_cast<std::uint8_t>(((whole_ | redoing_) - thinned_).size()),
-       .coming = static_cast<std::uint8_t>((unsettled() - unheard - thinned_).size()),
-       .finish = finish,
-       .lease = times.lease + rest + lag(),
-       .awaits_disks = awaits_disks()});
+      shape_.modules, {.train = train_,
+                       .stage = *claimed_stage_,
+                       .need = Claim::Need::pulling,
+                       .copy = is_copy_,
+                       .overloaded = most_are_pressed() && stragglers_.empty(),
+                       .whole = static_cast<std::uint8_t>(((whole_ | redoing_) - thinned_).size()),
+                       .coming = static_cast<std::uint8_t>(
+                           ((unsettled() | undecided_) - unheard - thinned_).size()),
+                       .finish = finish,
+                       .lease = times.lease + rest + lag(),
+                       .awaits_disks = awaits_disks()});
   // A front-end that waits for its turn has nothing to send, so it is asked for a sign of life.
   // The head of the line does that for all, since the front-end may only be busy.
   const ModuleSet asking = is_queued ? asking_ : asking_ | silent_for(times.renewal);
@@ -174,12 +175,16 @@ std::vector<Claim> Attempt::renew_claims(Duration finish, bool is_queued) {
 double Attempt::backlog() const {
   if (phase_ > Phase::pulling) return 0;
   const Duration takeover = context_.times.takeover;
-  double fragments =
-      now() - started_ < takeover + lag() ? (asking_ - context_.frontends.gone()).size() : 0;
-  const ModuleSet coming = pulling_ - silent_for(takeover);
+  const double usual = shortlist_ ? context_.meter.usual_share() : 1;
+  double fragments = now() - started_ < takeover + lag()
+                         ? usual * (asking_ - context_.frontends.gone()).size()
+                         : 0;
+  const ModuleSet coming = (pulling_ | undecided_) - silent_for(takeover);
   for (unsigned module = 0; module < shape_.modules; ++module) {
     if (!coming.contains(module)) continue;
-    fragments += 1 - static_cast<double>(intakes_[module].received) / intakes_[module].size;
+    const IncomingFragment& fragment = intakes_[module].fragment.value();
+    const double left = fragment.wanted() - fragment.received();
+    fragments += knows_size_of(module) ? left / intakes_[module].size : usual;
   }
   return fragments / shape_.modules;
 }
@@ -187,8 +192,10 @@ double Attempt::backlog() const {
 double Attempt::unstored() const {
   if (phase_ >= Phase::stored || is_standby()) return backlog();
   const double absent =
-      phase_ > Phase::pulling ? 0 : static_cast<double>(unsettled().size()) / shape_.modules;
-  return backlog() + std::max(0.0, delivery_->unstored() - absent);
+      phase_ > Phase::pulling
+          ? 0
+          : static_cast<double>((unsettled() | undecided_).size()) / shape_.modules;
+  return backlog() + std::max(0.0, delivery_->unstored() - absent) * wanted_share(0);
 }
 
 Duration Attempt::waited() const { return phase_ > Phase::pulling ? now() - pulled_at_ : 0ns; }
@@ -199,7 +206,7 @@ bool Attempt::is_overdue() const {
 }
 
 std::optional<unsigned> Attempt::last_awaited() const {
-  if (unsettled().size() != 1 || (whole_ | redoing_).empty()) return std::nullopt;
+  if (unsettled().size() != 1 || (whole_ | redoing_ | undecided_).empty()) return std::nullopt;
   return unsettled().members().front();
 }
 
@@ -207,7 +214,9 @@ ModuleSet Attempt::silent_for(Duration span) const {
   ModuleSet silent;
   if (now() - started_ <= span) return silent;
   for (const unsigned module : unsettled().members()) {
-    if (context_.meter.is_unheard(module, span, started_)) silent.insert(module);
+    if (context_.meter.is_unheard(module, span, intakes_[module].awaited_since)) {
+      silent.insert(module);
+    }
   }
   return silent;
 }

@@ -31,6 +31,7 @@ void count(Harvest& harvest, const TrainResult& result) {
   harvest.uncalibrated += result.uncalibrated;
   harvest.invalid += result.invalid;
   harvest.clipped_for_stages += result.clipped_for_stages;
+  harvest.shed_frames += std::ranges::count(result.by_frame.reasons, FrameReason::shed);
   for (const unsigned chips : result.by_frame.doubtful_chips) harvest.doubtful_chips += chips;
   for (const StageResult& stage : result.stages) {
     if (stage.state != StageResult::State::done) ++harvest.stage_misses[stage.name];
@@ -38,7 +39,7 @@ void count(Harvest& harvest, const TrainResult& result) {
 }
 
 bool is_filtered_by_older_tuning(const Run& run, const Verdict& verdict, std::uint32_t offset) {
-  if (run.settings.keep == Keep::all) return false;
+  if (!run.settings.judges_frames()) return false;
   const TrainId train = verdict.train + offset * run.step();
   return run.tuning_of(train, verdict.attempt).revision != run.tuning_at(train).revision &&
          verdict.at(offset).frames < run.settings.frames();

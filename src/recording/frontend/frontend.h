@@ -4,6 +4,7 @@
 #include "frontend/dispatch/dispatcher.h"
 #include "frontend/dispatch/fragment_buffer.h"
 #include "frontend/readout/digitizer.h"
+#include "frontend/recounter.h"
 #include "protocol/mirror/catalog_mirror.h"
 #include "protocol/mirror/verdict_queue.h"
 
@@ -23,6 +24,8 @@ class Frontend : public Node {
   void on_link(NodeId peer, bool up) override;
   Duration on_tick() override;
   void on_roster() override { dispatcher_.set_builders(config_.hall.builders); }
+  // A detector that sends series keeps the images that are not taken. No other does.
+  void set_draining(bool draining) override { digitizer_.set_taking_images(!draining); }
   void describe(nlohmann::json& status) override;
 
  private:
@@ -35,6 +38,7 @@ class Frontend : public Node {
   void on_command(const Command& command);
   void forget_closed(CatalogChange change);
   [[nodiscard]] Duration until_tending() const;
+  [[nodiscard]] Duration unsaved_for();
   void fill(Report& report);
   [[nodiscard]] bool overloaded();
 
@@ -47,6 +51,8 @@ class Frontend : public Node {
   BlockCutter cutter_;
   Digitizer digitizer_;
   Dispatcher dispatcher_;
+  Recounter recounter_{host_, recipes_, buffer_,
+                       std::bind_front(&Dispatcher::on_change, &dispatcher_)};
   VerdictQueue verdicts_{host_, mirror_, 0};  // That builders have passed on.
   Instant tended_{};
   bool owes_report_ = false;

@@ -47,6 +47,10 @@ Json run_json(const Run& run, std::span<const Run> tracks) {
       {"processing", processing_name(settings.processing)},
       {"keep", keep_name(settings.keep)},
       {"also_keep", settings.audited_percent()},
+      {"integration", settings.integration ? Json{{"q_min", settings.integration->q_min},
+                                                  {"q_max", settings.integration->q_max},
+                                                  {"bins", settings.integration->bins}}
+                                           : Json()},
       {"frames_per_train", settings.frames()},
       {"pulses", listed(&Pulse::id)},
       {"cells", listed(&Pulse::cell)},
@@ -69,6 +73,7 @@ Json run_json(const Run& run, std::span<const Run> tracks) {
       {"measured_frames", run.harvest.frames},
       {"hits", run.harvest.hits},
       {"clipped", run.harvest.clipped},
+      {"shed_frames", run.harvest.shed_frames},
       {"filtered_by_older_tuning", run.filtered_by_older_tuning},
       {"sample", labels.sample.empty() ? Json() : Json(labels.sample)},
       {"proposal", labels.proposal == 0 ? Json() : Json(labels.proposal)},
