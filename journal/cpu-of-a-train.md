@@ -96,7 +96,7 @@ That misses the benchmark's 0.01%. A node has at least two senders, and a sender
 
 - **Copies between nodes**: about 400 of H's 1,300 with their CRCs. Only buffers that all nodes of a host map could spare them ([shared memory](shared-memory.md)).
 - **J's copy to a slot**, which an encoder that reads packets would spare. It would also halve the front-end's memory, which holds `buffer_s` of raw frames beside the intake's.
-- **One module's parity is a product, not a copy.** Its factor is not 1, and stored data depends on that. A plain copy would save 200, and needs a mark in the piece.
+- One module's parity was a product, which cost 200. It is now [a plain copy](parity-of-uneven-pieces.md#a-single-module).
 - The messages and verdicts of single trains, which [blocks](blocks.md) are for.
 
 ## On a quiet machine

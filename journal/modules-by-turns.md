@@ -81,11 +81,32 @@ A node whose share is 95% to 105% of its link is hardly noticed. In the hall of 
 The likely cause is that `StorageTimer` leaves out all time in which the builder's own link is busy, and a builder's link is busy for a whole W. So such a node shows no queue, and its speed is put 15% too high.
 The next step is for storage nodes to report the bytes that are on offer to them, and for the planner to use that in place of its computed backlog.
 
+## Where a node seems to have the time
+
+On separate machines, six nodes wrote nearly twice their share beside one or two slow ones. The hall of 24 shows that at half load, for two reasons:
+
+- Turns began only above a strain of 1. A link's measured speed is that of its bursts, so two modules seemed bearable.
+- **A node shows no more speed than it is asked for.** Nodes with one module measured 1.45 pieces a train, and the two with a guest 2.5, on equal links. So turns seemed to gain 15%, and the guest stayed.
+
+Mending the first alone changed nothing. Now, while a node is slow or missing, every node without a queue is taken to manage what the best has shown, up to two shares. Turns then begin at a strain of 0.5, if they ease it 1.4 times.
+
+| 24 modules, 192 trains, one seed | Greatest share: before; now | p99 (W) | Files for a module and range |
+|---|---|---|---|
+| Two nodes at a third of their speed, 50% load | 1.54; **1.09** | 1.94; 2.00 | 1.2; 2.4 |
+| Two nodes lost, 45% load | 1.53; **1.11** | 1.35; 1.35 | 1.0; 2.3 |
+| Two slow nodes, 70% load, `--queue 0.4` | 1.20; 1.22 | 4.08; **2.60** | 2.6; 2.9 |
+| The four losses, 70% load, `--queue 0.4` | 1.21; 1.07 | 2.66; 2.16 | 1.8; 2.5 |
+| The four losses, 80% load | 1.08; 1.07 | 2.15; 2.25 | 2.4; 2.4 |
+| Uneven links, 80% load | 1.26; 1.23 | 2.08; 2.16 | 1.3; 1.6 |
+| Varying links, 80% load | 1.15; 1.16 | 3.17; 2.53 | 2.2; 3.4 |
+
+On the varying links, attempts rose from 1.05 to 1.18 for a train.
+
 ## Designed, and not built
 
 ### Parity that follows the bytes
 
-Every row is as long as the longest piece. These are the bytes for a train, in ordinary pieces, if one module is twice as large and any two nodes may be lost. They are counted, not measured.
+[It was decided against](parity-of-uneven-pieces.md). Every row is as long as the longest piece. These are the bytes for a train, in ordinary pieces, if one module is twice as large and any two nodes may be lost. They are counted, not measured.
 
 | | 16 modules, 10 nodes | 56 modules, 56 nodes |
 |---|---|---|

@@ -372,6 +372,7 @@ class SocketHost::Loop final : public net::Link::Owner {
         {"time", to_seconds(WallTime{std::chrono::system_clock::now()})},
         {"uptime_s", to_seconds(std::chrono::steady_clock::now() - born_)},
         {"cpu_s", static_cast<double>(std::clock()) / CLOCKS_PER_SEC},
+        {"lag_s", to_seconds(lag_.usual(now()))},
         {"bulk",
          {{"sent_bytes", bulk_sent_},
           {"received_bytes", bulk_received_},

@@ -12,7 +12,7 @@ def test_a_train_that_the_only_builder_stores_beyond_a_cut_is_saved(rig):
     assert await_verdict(hall, run, held)["outcome"] != "lost"
 
 
-@known("messages wait for seconds in so slow a port, and its builder is taken for silent")
+@known("behind so slow a port, builders give up trains that the front-ends have begun to shed")
 @pytest.mark.parametrize("fixed_buffer", [True, False])
 def test_builders_with_very_slow_links_save_nine_tenths_of_what_those_carry(rig, fixed_buffer):
     sizes = {"modules": 2, "frames": 64, "builders": 6, "storage": 3}

@@ -7,6 +7,7 @@ from membership.test_maintenance import await_trains
 
 from storage.test_known_salvage import impatient
 from storage.test_salvage import crash_before_parity
+from trainline_check.rig.waiting import wait_for
 
 
 def test_a_very_late_nodes_pieces_are_named_and_kept(rig):
@@ -28,3 +29,11 @@ def test_a_node_behind_a_queue_of_seconds_costs_no_train_and_is_dialled_again(ri
     hall.await_up()
     hall.cli("run", "stop").ok()
     expect.survives(hall, run)
+
+
+def test_a_node_has_lag_only_while_its_link_has_a_queue(rig):
+    hall = rig.start(rig.spec(rows=128), dark=False, apart=["storage-1"])
+    await_trains(hall.record())
+    assert hall.cli.status()["storage-1"]["lag_s"] == 0
+    with rig.network.capped("storage-1", 400_000):
+        wait_for("its lag", lambda: hall.cli.status()["storage-1"]["lag_s"] > 0.1)

@@ -47,7 +47,7 @@ def test_sources_are_rebuilt_from_parity_that_is_no_plain_copy(rig):
         path.unlink()
     hall = rig.start(spec(), dark=False)
     data = fetch(hall, {"run": RUN}, folder := rig.folder / "fetched")
-    expect_in(folder, {name: due(name, data.train_ids) for name in FED})
+    expect_in(folder, {name: due(name, data.train_ids) for name in FED} | {EVENTS: []})
 
 
 def test_a_folder_of_an_earlier_release_gets_its_notes_moved_by_the_next_fetch(rig):
