@@ -11,11 +11,12 @@
 #include "processing/parity/parity.h"
 #include "sim/programs.h"
 #include "sim/show.h"
+#include "sim/true_rows.h"
 
 namespace trainline::sim {
 
 void count_in(Tally& tally, const Verdict& verdict) {
-  for (const LedgerRow& row : rows_of(verdict, 1)) {
+  for (const LedgerRow& row : true_rows(verdict, 1)) {
     ++(row.outcome == Outcome::complete   ? tally.complete
        : row.saved()                      ? tally.partial
        : row.reason == Reason::no_trigger ? tally.unused
@@ -86,14 +87,15 @@ void Checker::on_start(const Run& run) {
 }
 
 TrainKey Checker::key_of(RunId run, const Verdict& verdict) const {
-  return {run,
-          verdict.train + verdict.live().at(0).offset * std::uint64_t{config_.detector.beat.step}};
+  const auto known = steps_.find(run);
+  const std::uint64_t step = known == steps_.end() ? config_.detector.beat.step : known->second;
+  return {run, true_rows(verdict, step).at(0).train};
 }
 
 // No cell has more verdicts than trains.
 const Checker::Train* Checker::find_near(TrainKey key,
                                          const std::function<bool(const Train&)>& is_it) const {
-  const unsigned most = config_.hall.block_trains;
+  const unsigned most = std::max(config_.hall.block_trains, longest_cell_);
   auto entry = trains_.lower_bound(key);
   for (unsigned back = 1; back < most && entry != trains_.begin(); ++back) --entry;
   for (unsigned left = 2 * most - 1; left > 0 && entry != trains_.end(); --left, ++entry) {
@@ -119,6 +121,12 @@ const LedgerRow* Checker::Train::row(TrainId train) const {
 
 // Each ID of the block has exactly one row from now on: this verdict's, or an earlier one's.
 void Checker::check_rows(const Run& run, const Train& train) {
+  if (const char* what = misreading(train.verdict, run.step())) {
+    return world_.fail("{} is read with {}", show(train.verdict.train_key(run.id)), what);
+  }
+  if (train.verdict.block.count == 0 && train.rows.at(0).outcome != train.verdict.outcome) {
+    return world_.fail("{} misnames its outcome", show(train.verdict.train_key(run.id)));
+  }
   for (std::uint32_t offset = 0; offset < train.verdict.trains(); ++offset) {
     const TrainKey key{run.id, train.verdict.train + offset * run.step()};
     const LedgerRow* row = train.row(key.train);
@@ -132,18 +140,20 @@ void Checker::check_rows(const Run& run, const Train& train) {
     if (run.cell_of(key.train) != run.cell_of(train.verdict.train)) {
       return world_.fail("the block of {} crosses the edge of a cell", show(key));
     }
-    const Outcome outcome = row->good().size() == run.settings.shape.modules ? Outcome::complete
-                            : row->present().empty()                         ? Outcome::lost
-                                                                             : Outcome::partial;
-    if (row->outcome != outcome) world_.fail("{} misnames its outcome", show(key));
-    if ((row->reason == Reason::none) != (outcome == Outcome::complete)) {
-      world_.fail("{} is {}, with the wrong kind of reason", show(key), outcome_name(outcome));
+    if (row->saved() && row->pieces.size() != run.settings.shape.modules) {
+      world_.fail("{} misnames its outcome", show(key));
+    }
+    if ((row->reason == Reason::none) != (row->outcome == Outcome::complete)) {
+      world_.fail("{} is {}, with the wrong kind of reason", show(key), outcome_name(row->outcome));
     }
   }
 }
 
 void Checker::on_verdict(const Run& run, const Verdict& verdict) {
-  Train train{.verdict = verdict, .committed = world_.wall(), .rows = rows_of(verdict, run.step())};
+  Train train{
+      .verdict = verdict, .committed = world_.wall(), .rows = true_rows(verdict, run.step())};
+  steps_[run.id] = run.step();
+  longest_cell_ = std::max(longest_cell_, run.settings.cell_trains());
   check_rows(run, train);
   if (world_.failed()) return;
   const auto entry = trains_.emplace(key_of(run.id, verdict), std::move(train)).first;
@@ -166,11 +176,19 @@ void Checker::read_pieces(const Run& run, Train& train) {
     const Piece* piece = any_copy(key, verdict.pieces[module]);
     if (piece == nullptr) return world_.fail("{} was never stored as its verdict says", show(key));
     train.pieces[module] = piece->bytes;
+    if (const char* what = flaw_in_index(verdict, module, piece->bytes)) {
+      return world_.fail("{} has {}", show(key), what);
+    }
   }
   if (const auto& source = run.settings.source) {
-    saved_of_sources_.emplace(source->name, verdict.train);
-    if (train.pieces.front().text() == true_piece(*source, verdict.train).text()) return;
-    return world_.fail("{} has another train's arrays", show(TrainKey{run.id, verdict.train}));
+    for (const LedgerRow& row : train.rows) {
+      saved_of_sources_.emplace(source->name, row.train);
+      if (arrays_in(train.pieces.front(), row.offset) !=
+          arrays_in(true_piece(*source, row.train), 0)) {
+        world_.fail("{} has another train's arrays", show(TrainKey{run.id, row.train}));
+      }
+    }
+    return;
   }
   if (!run.settings.has_own_ids()) check_frames(run, train);  // See triggers.cpp.
 }

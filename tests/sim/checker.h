@@ -54,7 +54,7 @@ class Checker {
   // More storage nodes are old, or have been written off, than the hall is to survive.
   bool may_forget = false;
   // A node has deleted pieces of the range, of which these were sound.
-  void on_dropped(unsigned node, RangeKey range, const std::vector<PieceKey>& sound);
+  void on_dropped(unsigned node, RangeKey range, const std::vector<PieceInfo>& sound);
   void on_visible(unsigned node, FileKey name, const Disk::File& file);
   std::function<void(const Run&, const Verdict&)> on_decided;
   // What a client was told.
@@ -150,6 +150,8 @@ class Checker {
   std::set<std::pair<std::string, TrainId>> saved_of_sources_;
   RunId newest_run_{};
   std::map<RunId, Duration> starts_;
+  std::map<RunId, std::uint64_t> steps_;  // Of those with a verdict, which may since be deleted.
+  unsigned longest_cell_ = 1;
   Duration last_start_{};
   Duration last_confirmation_{};
   bool has_given_up_ = false;

@@ -27,7 +27,7 @@ std::vector<Frame> expected_frames(const Run& run, TrainId train, const Tuning& 
   std::vector<Frame> frames(shape.frames, Frame(shape.frame_pixels()));
   for (unsigned position = 0; position < shape.frames; ++position) {
     Frame& frame = frames[position];
-    true_frame(train, module, position, settings.dark, frame);
+    true_frame(train, sensor_number(shape, module), position, settings.dark, frame);
     if (constants.empty()) continue;
 
     Frame photons(settings.processing == Processing::photons ? frame.size() : 0);
@@ -80,7 +80,7 @@ struct ExpectedSpots {
     const SpotSearch search(corrector, Sensor::flat, tuning.spots);
     for (unsigned at = 0; at < counts.size(); ++at) {
       Frame frame(settings.shape.frame_pixels()), photons(frame.size());
-      true_frame(train, module, at, false, frame);
+      true_frame(train, sensor_number(settings.shape, module), at, false, frame);
       const std::span bytes = std::as_bytes(std::span(frame));
       const FrameSums sums = corrector.correct(bytes, at, {}, photons);
       const auto found = search.find(bytes, pulse_at({}, at), {}, sums, photons);
@@ -131,7 +131,7 @@ const char* flaw_in_notes(const Run& run, const LedgerRow& row, unsigned module,
     if (is_stored != is_kept(notes.reasons[at])) return "an untrue decision";
     if (!settings.keeps_originals() || !settings.audits(train, at)) continue;
     Frame read_out(settings.shape.frame_pixels()), stored(read_out.size());
-    true_frame(train, module, at, false, read_out);
+    true_frame(train, sensor_number(settings.shape, module), at, false, read_out);
     if (original == annex->originals.end() ||
         !decode_chunk(piece.span().subspan(original->offset, original->size), stored) ||
         stored != read_out) {
@@ -154,7 +154,7 @@ std::vector<FrameReason> recorded_reasons(const LedgerRow& row, const Bytes& pie
 }  // namespace
 
 void Checker::check_frames(const Run& run, const Train& train) {
-  for (const LedgerRow& row : rows_of(train.verdict, run.step())) {
+  for (const LedgerRow& row : train.rows) {
     if (row.saved() && !world_.failed()) check_frames(run, train, row);
   }
 }
@@ -165,7 +165,8 @@ void Checker::check_frames(const Run& run, const Train& train, const LedgerRow& 
   const std::string name = show(TrainKey{run.id, row.train});
   const std::vector<unsigned> present = row.present().members();
 
-  if (row.result && !was_made_with(verdict.attempt, run.tuning_at(row.train))) {
+  const TrainId last = run.last_of(verdict);
+  if (row.result && !was_made_with(verdict.attempt, run.tuning_at(last))) {
     return world_.fail("{} has a result from another tuning than its own", name);
   }
 
@@ -182,16 +183,19 @@ void Checker::check_frames(const Run& run, const Train& train, const LedgerRow& 
       constants = copy->bytes;
       if (settings.processing != Processing::raw) applied[module] = digest.crc;
     }
-    frames[module] =
-        expected_frames(run, row.train, run.tuning_of(verdict), module, constants, lit);
+    frames[module] = expected_frames(run, row.train, run.tuning_of(row), module, constants, lit);
   }
 
   // A train in doubt may have been filtered by a tuning that the catalog has forgotten.
-  const Tuning* tuning = &run.tuning_of(verdict);
-  if (row.train <= run.in_doubt_through && !was_made_with(verdict.attempt, *tuning)) {
-    for (const Tuning& other : tunings_) {
+  const Tuning* tuning = &run.tuning_of(row);
+  if (verdict.train <= run.in_doubt_through &&
+      !was_made_with(verdict.attempt, run.tuning_of(verdict))) {
+    for (auto other = tunings_.begin(); other != tunings_.end(); ++other) {
       // Its revision may have been used again since, for later trains.
-      if (was_made_with(verdict.attempt, other) && other.from <= row.train) tuning = &other;
+      if (!was_made_with(verdict.attempt, *other) || other->from > last) continue;
+      const auto has_begun = [&](const Tuning& it) { return it.from <= row.train; };
+      const auto own = std::find_if(std::reverse_iterator(other + 1), tunings_.rend(), has_begun);
+      if (own != tunings_.rend()) tuning = &*own;
     }
   }
   std::vector<unsigned> kept;

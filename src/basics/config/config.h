@@ -49,6 +49,17 @@ bool is_recorded(const DeviceGroup& group);
 // Equal for lists that record the same values, and 0 for one that records none.
 std::uint32_t recording_fingerprint(const std::vector<DeviceGroup>& groups);
 
+// One of the [[sources]] that has front-ends and builders of its own.
+struct FurtherDetector {
+  DetectorConfig detector;
+  std::optional<Geometry> geometry;
+  ProcessingConfig processing;
+  unsigned builders = 2;
+  unsigned trains_per_file = 256;
+  unsigned block_trains = 1;
+  bool required = false;  // A train that lacks it is partial.
+};
+
 struct RosterBoard;
 
 struct Config {
@@ -66,11 +77,42 @@ struct Config {
   std::vector<SourceSpec> sources;
   std::shared_ptr<RosterBoard> roster_board;  // See roster.h. Null unless it came from a file.
   unsigned roster_revision = 0;
+  std::vector<FurtherDetector> further;  // Detectors number 1, 2 and so on.
+  unsigned detector_number = 0;          // In a view, whose it is.
 
-  [[nodiscard]] unsigned count(Role role) const;
-  [[nodiscard]] bool has(NodeId node) const { return node.index < count(node.role); }
+  // With front-ends and builders, those of one detector.
+  [[nodiscard]] unsigned count(Role role, unsigned of_detector = 0) const;
+  [[nodiscard]] bool has(NodeId node) const {
+    return within_detector(node).index < count(node.role, detector_of(node));
+  }
+  [[nodiscard]] unsigned detectors() const { return further.size() + 1; }
+  [[nodiscard]] const DetectorConfig& detector_numbered(unsigned number) const {
+    return number == 0 ? detector : further.at(number - 1).detector;
+  }
+  // The hall as if it had only this detector, whose nodes are numbered from 0. It has no ports for
+  // those.
+  [[nodiscard]] Config view_of(unsigned number) const;
+  // Likewise for the detector of a run. If the hall no longer has it, it has no geometry.
+  [[nodiscard]] Config view_for(DetectorId id) const;
+  // Brings a further detector's view up to date with the hall's roster.
+  void follow(const Config& whole);
+  // The detector's number. Nothing if the hall has none of this name.
+  [[nodiscard]] std::optional<unsigned> number_of(std::string_view detector_name) const;
+  // The name that the whole hall has for a node of this view.
+  [[nodiscard]] std::string name_of(NodeId node) const {
+    return node_name(within_hall(node, detector_number));
+  }
   [[nodiscard]] std::vector<NodeId> nodes() const;
   [[nodiscard]] std::filesystem::path node_dir(NodeId node) const;
 };
+
+// Adds up what `figure` gives for each detector's view.
+std::uint64_t sum_over_detectors(const Config& config, const auto& figure) {
+  std::uint64_t sum = figure(config);
+  for (unsigned number = 1; number < config.detectors(); ++number) {
+    sum += figure(config.view_of(number));
+  }
+  return sum;
+}
 
 }  // namespace trainline

@@ -260,8 +260,8 @@ std::vector<FileSum> FramesFetch::archived_files() const {
   std::vector<FileSum> files;
   files.reserve(lanes_.size());
   for (const auto& [module, lane] : lanes_) {
-    files.push_back(
-        {visible_name({range_, module_part(module)}, settings.processing, settings.detector_name)});
+    files.push_back({visible_name({range_, module_part(module)}, settings.processing,
+                                  settings.detector_in_names())});
   }
   return files;
 }
@@ -349,7 +349,10 @@ bool FramesFetch::try_next_archive() {
 // Only the first train that cannot be had is waited for, and none that the catalog calls destroyed.
 bool FramesFetch::is_hopeless(const Verdict& verdict) const {
   const Run& run = session_.run(range_.run);
-  const ModuleSet destroyed = destroyed_modules(run, saved_trains(verdict, step()).front());
+  ModuleSet destroyed;
+  for (const BlockSpan& trains : verdict.alike()) {
+    destroyed = destroyed | destroyed_modules(run, verdict.train + trains.offset * step());
+  }
   const auto is_archive = [](const Export& it) { return it.archive != ArchiveId{}; };
   if ((!has_waited_in_vain_ && destroyed.empty()) || std::ranges::any_of(run.exports, is_archive)) {
     return false;
@@ -408,7 +411,7 @@ void FramesFetch::report_gaps() {
     const RunSettings settings = context().settings();
     report_.losses.push_back(fmt::format(
         "{}: module {} of train {} {}{}",
-        visible_name(file_for(module), settings.processing, settings.detector_name), module,
+        visible_name(file_for(module), settings.processing, settings.detector_in_names()), module,
         raw(gap.first), gap.cause,
         gap.trains == 1
             ? ""

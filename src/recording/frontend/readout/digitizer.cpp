@@ -103,7 +103,11 @@ Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Duration patien
       probation_(host.self().index, detector.buffer / 5,
                  std::bind_front(&Digitizer::on_encoded, this)),
       encoding_(host, {.encoder_for = std::bind_front(&Digitizer::encoder_for, this),
-                       .encoded = std::bind_front(&Probation::add, &probation_)}),
+                       .encoded = std::bind_front(&Probation::add, &probation_),
+                       .spoiled =
+                           [this](TrainKey train) {
+                             if (lacks(train)) cutter_.add_gap(train, {Reason::overload});
+                           }}),
       intake_(detector, [this, post = std::move(feed.post)] { post([this] { collect(); }); }),
       source_(std::move(feed.source)) {
   if (detector.sends_series()) series_.emplace(detector, catalog, born_);
@@ -145,7 +149,7 @@ Duration Digitizer::take_images(SeriesIntake& series) {
 }
 
 void Digitizer::on_peek(NodeId builder, const Peek& peek) {
-  if (!catalog_.open_runs().empty()) return samples_.refuse(builder, peek);
+  if (!catalog_.open_runs(detector_.shape.detector).empty()) return samples_.refuse(builder, peek);
   samples_.add(builder, peek);
   if (series_) return samples_.answer(peek.train, series_->take_sample(peek.frames), {});
   for (const Waiting& waiting : waiting_ | std::views::values) {
@@ -279,7 +283,7 @@ std::vector<std::pair<TrainId, ReadoutFault>> Digitizer::absent_trains() {
 WhyGone Digitizer::account_of(const ReadoutFault& fault) const {
   if (fault.cause.empty()) return {fault.reason, fault.lost_packets};
   return {fault.reason, fault.lost_packets,
-          fmt::format("at {}, the detector {:.300}", node_name(host_.self()), fault.cause)};
+          fmt::format("at {}, the detector {:.300}", host_.name_of(host_.self()), fault.cause)};
 }
 
 std::string Digitizer::complaint() {
@@ -351,9 +355,11 @@ std::vector<std::string> Digitizer::warnings() {
 }
 
 void Digitizer::state_demand() {
-  std::erase_if(shares_, [&](const auto& it) { return !catalog_.open_runs().contains(it.first); });
+  std::erase_if(shares_, [&](const auto& it) {
+    return !catalog_.open_runs(detector_.shape.detector).contains(it.first);
+  });
   demand_.windows.clear();
-  for (const RunId id : catalog_.open_runs()) {
+  for (const RunId id : catalog_.open_runs(detector_.shape.detector)) {
     const Run& run = *catalog_.find(id);
     const auto [share, is_news] =
         shares_.try_emplace(id, Share{newest_train(), is_abandoned(run, patience_)});
@@ -692,8 +698,8 @@ std::set<TrainKey> Digitizer::on_their_way() const {
 
 bool Digitizer::lacks(TrainKey train) const {
   const auto known = cutter_.standing_of(train);
-  return catalog_.open_runs().contains(train.run) && !catalog_.is_closed(train) &&
-         !is_on_its_way(train) && (!known || known->may_still_come());
+  return catalog_.open_runs(detector_.shape.detector).contains(train.run) &&
+         !catalog_.is_closed(train) && !is_on_its_way(train) && (!known || known->may_still_come());
 }
 
 void Digitizer::note_fault(TrainId train, std::string_view cause) {
