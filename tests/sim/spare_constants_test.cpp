@@ -1,5 +1,7 @@
 // Constants have copies to spare for the trains that are saved after a loss.
 
+#include <set>
+
 #include "catalog/damage.h"
 #include "catalog/layout.h"
 #include "sim/drains.h"
@@ -193,6 +195,30 @@ TEST_P(SpareConstants, ThatStayAwayKeepTrainsWaitingUntilThoseAreGivenUp) {
   give_up(hall);
   until([&] { return run.all_decided(); });
   EXPECT_EQ(run.by_reason.at(Reason::given_up), 40 - run.tally.complete);
+}
+
+// Only trains that no disk has may be lost after the patience.
+TEST_P(SpareConstants, OfOneModuleOnTheLastOfThreeNodesKeepItsStoredTrainsWaiting) {
+  Plan plan = small_hall();
+  plan.config.detector.shape.modules = 1;
+  Hall& hall = open(plan);
+  start({.trains = 4, .dark = true});
+  rest();
+  const trainline::Run& run = start(60);
+  hall.wait(world.random.between(1s, 2s));
+  const unsigned last = world.random.below(3);
+  std::vector<Fault> deaths;
+  for (const unsigned step : {1U, 2U}) deaths.push_back(crash(hall, storage_node((last + step) % 3)));
+  hall.wait(2 * hall.config.recovery.patience);
+  std::set<TrainId> on_disk;
+  for (const auto& [name, file] : hall.disks[last].image().files) {
+    if (name.range.run != run.id || !is_of_train(name.part)) continue;
+    for (const auto& [key, record] : file.records) on_disk.insert(key.train);
+  }
+  for (const Fault& death : deaths) death.heal();
+  rest();
+  EXPECT_GT(run.tally.lost, 0U);
+  for (const TrainId train : on_disk) EXPECT_TRUE(verdict(run, train).saved());
 }
 
 TEST_P(SpareConstants, OnANodeWithANarrowLinkHoldUpNoDarkRun) {

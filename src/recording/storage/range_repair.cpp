@@ -17,6 +17,7 @@ namespace trainline {
 namespace {
 
 constexpr Duration kSurveyAgainAfter = 5s;
+constexpr std::uint64_t kPassesInMemory = 4;
 constexpr std::uint64_t kStepBytes = 8 << 20;
 
 void seal_as_it_is(Shelf& shelf, FileKey file, const ShelfListing& listing) {
@@ -398,7 +399,7 @@ void RangeRepair::resume() {
   if (!errands_.empty()) survey_returned_nodes();
   filling_ = false;  // A gathering may fail at once, and call back.
   const std::size_t most = context_.trains_at_once(range_);
-  const std::uint64_t room = context_.config.hall.storage_memory_bytes / 4;
+  const std::uint64_t room = context_.config.hall.storage_memory_bytes / kPassesInMemory;
   while (!errands_.empty() && gathering_ < most && storing_ < most * 8 && bytes_in_hand_ <= room) {
     const Errand errand = std::move(errands_.front());
     errands_.pop_front();
@@ -430,7 +431,14 @@ void RangeRepair::survey_returned_nodes() {
 void RangeRepair::gather(const Errand& errand) {
   ++gathering_;
   const Verdict& verdict = *errand.verdict;
-  const std::uint64_t bytes = errand.parts.size() * std::ranges::max(verdict.pieces).size;
+  std::uint64_t bytes = errand.parts.size() * std::ranges::max(verdict.pieces).size;
+  // What waits for a rebuild on another node takes no memory here, and arrives little by little.
+  // Should it all come at once, it has the memory that the beam would use.
+  const Copies copies = survey_->copies_of(verdict);
+  if (!context_.spare.beam_is_on() &&
+      std::ranges::none_of(errand.parts, [&](Part it) { return copies.contains(it); })) {
+    bytes /= kPassesInMemory;
+  }
   bytes_in_hand_ += bytes;
   context_.rebuilder.obtain(
       survey_, verdict, errand.parts,

@@ -10,7 +10,7 @@ namespace trainline {
 namespace {
 
 constexpr std::size_t kMostJobs = 4096;
-constexpr unsigned kTrainsAtOnce = 16;  // Or one for each helper, if that is more.
+constexpr unsigned kTrainsAtOnce = 16;  // Or more, in a large hall.
 constexpr unsigned kIdleHelpers = 8;    // So many are left out beside the beam.
 constexpr Duration kFastPeriod = 10ms;
 constexpr Duration kWorkUnderWay = 4s;
@@ -90,8 +90,9 @@ unsigned Rebuilder::helpers_for(RangeKey range) const {
   return placement == nullptr ? 0 : placement->nodes.size();
 }
 
+// With only one for each helper, a third of them would be waiting for their next.
 unsigned Rebuilder::most_trains(RangeKey range) const {
-  return std::max(kTrainsAtOnce, helpers_for(range));
+  return std::max(kTrainsAtOnce, 2 * helpers_for(range));
 }
 
 // Two passes may be at work.
