@@ -16,7 +16,7 @@ add_subdirectory(full_hall)
 
 file(GLOB scripts CONFIGURE_DEPENDS *_test.cpp)
 add_executable(test_sim ${scripts})
-target_link_libraries(test_sim PRIVATE trainline_sim GTest::gmock GTest::gtest_main)
+target_link_libraries(test_sim PRIVATE trainline_sim trainline_client GTest::gmock GTest::gtest_main)
 gtest_discover_tests(test_sim DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 
 foreach(first RANGE 1 3000 100)
@@ -133,6 +133,10 @@ plant_bug(keep_the_blanks recording/builder/selection.cpp
   "tuning_in_doubt : blank"
   "tuning_in_doubt : tuning_in_doubt"
   "keeps all frames")
+plant_bug(modules_keep_different_frames recording/builder/attempt_choice.cpp
+  ".frames_of(intake.offsets)"
+  ".frames_of(module == 1 ? std::span(intake.offsets).first(0) : intake.offsets)"
+  "module 1 of [^ ]* has")
 plant_bug(lose_for_a_timer recording/control/runs/sweeper.cpp
   "!gives_up || !is_salvage_overdue({run.id, orphan.train})"
   "host_.now() - orphaned_.at({run.id, orphan.train}) < config_.recovery.patience"
