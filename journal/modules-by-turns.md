@@ -101,6 +101,8 @@ That is easier once the offers give each piece's size. Until then, turns at leas
 
 ### A few copies of the ledger
 
+This was [built later](ledger-copies.md).
+
 Six copies on different failure domains would be 8.6 kB a train on 128 nodes, in place of 184. The placement would name their holders, with none meaning all.
 These rely on each node having the ledger: finding a removed parity file (`piece_server.cpp`), placing a freed range anew, `verify`'s list of missing copies, and `salvage` from some of the folders.
 It is also a weaker promise: after a loss beyond parity, the modules that are left can today always be read with their verdicts.
