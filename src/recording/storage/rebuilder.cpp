@@ -21,14 +21,16 @@ bool includes(const std::vector<Part>& parts, const std::vector<Part>& wanted) {
   return std::ranges::all_of(wanted, [&](Part it) { return std::ranges::count(parts, it) != 0; });
 }
 
-// Rebuilding any part yields every module that has no copy.
-std::vector<Part> with_missing_modules(std::vector<Part> parts, const Survey& survey,
+// Rebuilding any part yields every module that has no copy. The parity that has none is made too,
+// or the node that is to keep it would have the train read again.
+std::vector<Part> with_missing_parts(std::vector<Part> parts, const Survey& survey,
                                        const Verdict& verdict) {
   const Copies copies = survey.copies_of(verdict);
-  for (const unsigned module : verdict.present().members()) {
-    const Part part = module_part(module);
+  const auto add = [&](Part part) {
     if (!copies.contains(part) && !includes(parts, {part})) parts.push_back(part);
-  }
+  };
+  for (const unsigned module : verdict.present().members()) add(module_part(module));
+  for (unsigned row = 0; row < verdict.layout.parity.size(); ++row) add(parity_part(row));
   return parts;
 }
 
@@ -207,7 +209,7 @@ void Rebuilder::accept(std::shared_ptr<Survey> survey, const Verdict& verdict, O
   });
   if (same != jobs_.end()) return same->orders.push_back(std::move(order));
   if (jobs_.size() >= kMostJobs) return fail(order);
-  std::vector<Part> parts = with_missing_modules(order.wanted, *survey, verdict);
+  std::vector<Part> parts = with_missing_parts(order.wanted, *survey, verdict);
   const std::uint64_t placement = placement_of(survey->range);
   jobs_.push_back({std::move(survey),
                    verdict,

@@ -100,7 +100,7 @@ class Rebuilder {
   std::uint64_t memory_limit_;
   std::list<Job> jobs_;  // Past its capacity, an order fails.
   std::uint64_t working_bytes_ = 0;
-  // A train's other missing modules wait here too, as whoever gets them is seldom far behind.
+  // A train's other missing parts wait here too, as whoever gets them is seldom far behind.
   std::map<PieceKey, Ready> ready_;
   std::uint64_t ready_bytes_ = 0;
   std::deque<Instant> obtained_at_;  // The last few, oldest first.
