@@ -208,7 +208,8 @@ TEST_P(SpareConstants, OfOneModuleOnTheLastOfThreeNodesKeepItsStoredTrainsWaitin
   hall.wait(world.random.between(1s, 2s));
   const unsigned last = world.random.below(3);
   std::vector<Fault> deaths;
-  for (const unsigned step : {1U, 2U}) deaths.push_back(crash(hall, storage_node((last + step) % 3)));
+  for (const unsigned step : {1U, 2U})
+    deaths.push_back(crash(hall, storage_node((last + step) % 3)));
   hall.wait(2 * hall.config.recovery.patience);
   std::set<TrainId> on_disk;
   for (const auto& [name, file] : hall.disks[last].image().files) {

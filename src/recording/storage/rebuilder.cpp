@@ -24,7 +24,7 @@ bool includes(const std::vector<Part>& parts, const std::vector<Part>& wanted) {
 // Rebuilding any part yields every module that has no copy. The parity that has none is made too,
 // or the node that is to keep it would have the train read again.
 std::vector<Part> with_missing_parts(std::vector<Part> parts, const Survey& survey,
-                                       const Verdict& verdict) {
+                                     const Verdict& verdict) {
   const Copies copies = survey.copies_of(verdict);
   const auto add = [&](Part part) {
     if (!copies.contains(part) && !includes(parts, {part})) parts.push_back(part);
