@@ -46,7 +46,7 @@ Attempt::Attempt(const Context& context, const Run& run, TrainKey train, bool is
     : context_(context),
       train_(train),
       range_(run.range_of(train.train)),
-      id_(attempt_with(run.tuning_at(train.train), context.delivery.host.random())),
+      id_(attempt_with(run.tuning_at(run.last_of(train)), context.delivery.host.random())),
       shape_(run.settings.shape),
       is_copy_(is_copy),
       keeps_all_(!run.settings.reworks_pieces()),

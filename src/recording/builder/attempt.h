@@ -179,7 +179,6 @@ class Attempt {
     ModuleSet modules;
     bool knows_steps = false;
     bool is_in_doubt = false;
-    std::size_t tunings = 0;
     bool operator==(const Grounds&) const = default;
   };
 
@@ -236,7 +235,7 @@ class Attempt {
   void on_summary(unsigned module);
   [[nodiscard]] Instant choice_due() const;
   void choose();
-  void list_frames(const Run* run);
+  void list_frames();
   void follow_shortlist();
   void call_whole(unsigned module);
   void await_again(unsigned module);

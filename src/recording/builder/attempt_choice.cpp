@@ -60,13 +60,11 @@ void Attempt::choose() {
       awaited.empty() || (!undecided_.empty() && (awaited - context_.frontends.gone()).empty());
   if (judged_.empty() || (!grounds_ && !has_grounds && now() < choice_due())) return;
 
-  const Run* run = context_.catalog.find(train_.run);
   // A tuning that holds for these trains was announced well before their triggers.
   const bool is_out_of_touch = grounds_ ? grounds_->is_in_doubt : !context_.hears_the_catalog();
-  const Grounds grounds{judged_, !steps_.empty(), disowned_ || is_out_of_touch,
-                        run == nullptr ? 0 : run->tunings.size()};
+  const Grounds grounds{judged_, !steps_.empty(), disowned_ || is_out_of_touch};
   if (std::exchange(grounds_, grounds) != grounds) {
-    list_frames(run);
+    list_frames();
     follow_shortlist();
     if (awaited.empty() && lacking_.empty() && !grounds.is_in_doubt) {
       context_.meter.note_share(wanted_share(1));
@@ -79,7 +77,7 @@ void Attempt::choose() {
   }
 }
 
-void Attempt::list_frames(const Run* run) {
+void Attempt::list_frames() {
   Shortlist& shortlist = shortlist_.value();
   const RunSettings& settings = assembly_->train(0).recipe()->settings;
   std::vector<ModuleSet> modules(trains());
@@ -91,12 +89,7 @@ void Attempt::list_frames(const Run* run) {
   for (std::uint32_t offset = trains(); offset-- > 0;) {
     if (modules[offset].empty()) continue;
     Assembly& train = assembly_->train(offset);
-    // A tuning that came too late to cut the block begins inside it.
-    const bool is_retuned = offset != 0 && run != nullptr &&
-                            !was_made_with(id_, run->tuning_at(train_.train + offset * step_));
-    if (settings.judges_frames() && (grounds_.value().is_in_doubt || is_retuned)) {
-      train.doubt_tuning();
-    }
+    if (settings.judges_frames() && grounds_.value().is_in_doubt) train.doubt_tuning();
     const LiveTrain live =
         train.measure(steps_.empty() ? modules[offset] : modules[offset] & steps_[offset].good);
     shortlist.list(offset, settings, live.train, train.decide(live).reasons,

@@ -12,7 +12,7 @@ struct Recounter::Job {
     std::weak_ptr<const KeptTrain> counted;
     TrainId id{};
     std::vector<ReadFrame> frames;
-    EncodedTrain lossless;
+    std::optional<EncodedTrain> lossless;  // None if a lent frame has been overwritten.
   };
 
   void run(const ModuleEncoder& encoder) {
@@ -21,7 +21,8 @@ struct Recounter::Job {
     for (const Train& train : trains) stretches.push_back({train.id, 0, train.frames});
     std::vector<EncodedFrames> parts = encoder.encode(stretches);
     for (std::size_t at = 0; at < trains.size(); ++at) {
-      trains[at].lossless = encoder.gather(trains[at].id, {&parts[at], 1});
+      if (!parts[at].is_spoiled)
+        trains[at].lossless = encoder.gather(trains[at].id, {&parts[at], 1});
     }
   }
 
@@ -55,9 +56,10 @@ void Recounter::finish(TrainKey block, Job& job) {
   if (fragment == nullptr || fragment->state != Fragment::State::present) return;
   for (Job::Train& train : job.trains) {
     const SharedTrain counted = train.counted.lock();
-    if (!counted || counted != fragment->contents.train_at(train.offset)) continue;
+    if (!train.lossless || !counted || counted != fragment->contents.train_at(train.offset))
+      continue;
     fragment->contents.replace(train.offset,
-                               buffer_.keep(std::move(train.lossless), counted->evidence));
+                               buffer_.keep(std::move(*train.lossless), counted->evidence));
   }
   buffer_.note_change(block, *fragment);
   done_(block, *fragment);
