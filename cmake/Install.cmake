@@ -58,7 +58,7 @@ install(CODE [[
 ]] COMPONENT libraries EXCLUDE_FROM_ALL)
 install(SCRIPT cmake/LibraryLicenses.cmake COMPONENT libraries EXCLUDE_FROM_ALL)
 
-install(FILES packaging/trainline.service packaging/trainline@.service
+install(FILES packaging/trainline.service packaging/trainline@.service packaging/trainline-spare.service
         DESTINATION /lib/systemd/system COMPONENT system EXCLUDE_FROM_ALL)
 install(FILES packaging/30-trainline.conf
         DESTINATION /usr/lib/sysctl.d COMPONENT system EXCLUDE_FROM_ALL)

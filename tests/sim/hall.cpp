@@ -80,7 +80,7 @@ Hall::Hall(World& world, Plan chosen)
 
   std::vector<NodeId> nodes = config.nodes();
   nodes.push_back(kClient);
-  for (unsigned index = 0; index < config.sources.size(); ++index) {
+  for (unsigned index = 0; index < config.sources.size() + config.spares.hosts.size(); ++index) {
     nodes.push_back(program_node(index));
   }
   for (const NodeId node : nodes) {
@@ -129,6 +129,9 @@ std::unique_ptr<Node> Hall::make_node(Process& process) {
       return std::make_unique<Control>(process, config, log.member_for(process),
                                        control_disks[index]);
     default:
+      if (index > config.sources.size()) {
+        return plan.spare_for(process, config, config.spares.hosts.at(index - spare_node(config, 0).index));
+      }
       if (index != 0) {
         return std::make_unique<Supplier>(process, config, config.sources[index - 1], 1 << 20);
       }

@@ -28,6 +28,8 @@ struct Plan {
   Duration byte_time{};
   // Empty: frames are made to order, by the clock.
   std::function<std::unique_ptr<Source>(Process& frontend)> source_for;
+  // Needed if the configuration has spares.
+  std::function<std::unique_ptr<Node>(Process&, const Config&, const std::string& host)> spare_for;
 };
 
 // 3 modules of 2 tiny frames, 3 builders, 3 storage nodes and 3 control nodes, on default timeouts.
@@ -36,6 +38,9 @@ Plan small_hall();
 inline constexpr NodeId kClient{Role::client, 0};
 // Where the program of one of the [[sources]] runs.
 constexpr NodeId program_node(unsigned source) { return {Role::client, source + 1}; }
+inline NodeId spare_node(const Config& config, unsigned spare) {
+  return program_node(config.sources.size() + spare);
+}
 
 // The production nodes and one client, on simulated machines, under the checker's eye.
 class Hall {

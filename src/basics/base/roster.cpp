@@ -83,6 +83,21 @@ Duty Roster::duty_of(NodeId node) const {
   return found == members.end() ? Duty::gone : found->second.duty;
 }
 
+std::map<NodeId, std::string> Roster::stand_ins() const {
+  std::map<NodeId, std::string> all;
+  for (const auto& [node, member] : members) {
+    if (!member.spare.empty()) all[node] = member.spare;
+  }
+  return all;
+}
+
+std::optional<NodeId> Roster::frontend_on(const std::string& host) const {
+  for (const auto& [node, member] : members) {
+    if (node.role == Role::frontend && member.present_host() == host) return node;
+  }
+  return std::nullopt;
+}
+
 StorageSet Roster::storage() const {
   StorageSet nodes;
   for (auto it = members.lower_bound(storage_node(0));

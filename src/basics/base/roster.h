@@ -12,6 +12,7 @@
 // - Each change names the revision that it follows, so of two at once only one takes effect.
 // - Members, hosts, racks and what is to be survived follow the configuration file that most
 //   control nodes have read (control/roster_desk.h). No other file counts.
+// - A spare stands in for a front-end until it is released, or the file gives that another host.
 // - A node is `drained` only on its own word, given at the revision that it then knew.
 namespace trainline {
 
@@ -25,6 +26,9 @@ struct Roster {
     Duty duty = Duty::serving;
     bool has_never_run = false;    // A storage node that was added. Its first SetDuty ends that.
     std::uint64_t drain_mark = 0;  // Of the folder that was drained, if known.
+    std::string spare;  // The host that stands in for a front-end's own. Usually empty.
+
+    [[nodiscard]] const std::string& present_host() const { return spare.empty() ? host : spare; }
   };
 
   std::uint64_t revision = 0;  // 0 in a catalog that has no roster yet, and for a file's.
@@ -39,6 +43,10 @@ struct Roster {
 
   [[nodiscard]] unsigned count(Role role) const;
   [[nodiscard]] Duty duty_of(NodeId node) const;  // `gone` if it is no member.
+  // The front-ends that run on spares, with those hosts.
+  [[nodiscard]] std::map<NodeId, std::string> stand_ins() const;
+  // The front-end that runs on this host now, or the first of them.
+  [[nodiscard]] std::optional<NodeId> frontend_on(const std::string& host) const;
   // The storage nodes that count: those that serve or are still draining.
   [[nodiscard]] StorageSet storage() const;
   // Those of them that were added, and have yet to report.

@@ -46,6 +46,7 @@ Block block_of(Role role) {
 }
 
 std::string host_of(const Config& config, NodeId node) {
+  if (config.stand_ins.contains(node)) return config.stand_ins.at(node);
   const auto found = config.hosts.find(node);
   return found == config.hosts.end() ? kLoopback : found->second;
 }

@@ -72,7 +72,9 @@ std::vector<NodeId> Config::nodes() const {
 }
 
 std::filesystem::path Config::node_dir(NodeId node) const {
-  return hall.data_dir / node_name(node);
+  // A spare may share data_dir with the machine that it stands in for.
+  const auto spare = stand_ins.find(node);
+  return hall.data_dir / (node_name(node) + (spare == stand_ins.end() ? "" : "@" + spare->second));
 }
 
 }  // namespace trainline

@@ -37,6 +37,11 @@ struct ArchiveConfig {
   [[nodiscard]] bool exists() const { return !dir.empty(); }
 };
 
+struct SparesConfig {
+  std::vector<std::string> hosts;
+  std::filesystem::path redirect;  // A program. Empty if the detector needs none.
+};
+
 struct DeviceGroup {
   std::string name;  // May contain "{n}".
   std::string device_class;
@@ -56,6 +61,8 @@ struct Config {
   HallConfig hall;
   std::map<NodeId, std::string> hosts;
   std::map<NodeId, std::string> racks;
+  std::map<NodeId, std::string> stand_ins;  // As in the roster. They overrule `hosts`.
+  SparesConfig spares;
   DetectorConfig detector;
   std::optional<Geometry> geometry;
   ProcessingConfig processing;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -53,6 +54,25 @@ void read_hosts(Section& section, Config& config) {
     for (NodeId node = first; node.index <= last.index; ++node.index) {
       if (config.hosts.emplace(node, host).second) continue;
       section.fail(key, node_name(node) + " is given a host twice");
+    }
+  }
+}
+
+void read_spares(Section& section, const std::filesystem::path& folder, Config& config) {
+  SparesConfig& spares = config.spares;
+  spares.hosts = section.names("hosts");
+  if (const auto program = section.path("redirect")) spares.redirect = folder / *program;
+  section.refuse_unread();
+  for (const std::string& host : spares.hosts) {
+    if (!is_host_name(host) || is_loopback(host)) {
+      section.fail("hosts", fmt::format(R"("{}" is not another machine's name or address)", host));
+    }
+    if (std::ranges::count(spares.hosts, host) > 1) section.fail("hosts", host + " is listed twice");
+  }
+  for (unsigned module = 0; !spares.hosts.empty() && module < config.count(Role::frontend); ++module) {
+    const NodeId node = frontend_node(module);
+    if (is_loopback(address_of(config, node).host)) {
+      section.fail("hosts", node_name(node) + " needs a host in [hosts] for a spare to stand in");
     }
   }
 }

@@ -102,6 +102,7 @@ Config load_config_text(const fs::path& file, const fs::path& text_file) {
   Section root(file.string(), "", document);
   Section hall = root.table("hall");
   Section hosts = root.table("hosts");
+  Section spares = root.table("spares");
   Section racks = root.table("racks");
   Section detector = root.table("detector");
   Section geometry = root.table("geometry");
@@ -147,6 +148,7 @@ Config load_config_text(const fs::path& file, const fs::path& text_file) {
     hall.fail("device_servers", "must be at least 1, since there are [[devices]]");
   }
   read_hosts(hosts, config);
+  read_spares(spares, folder, config);
   read_racks(racks, hall, config);
   check_memory(hall, config);
   config.roster_board = std::make_shared<RosterBoard>(config);

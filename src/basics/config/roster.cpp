@@ -102,11 +102,13 @@ void reload_file(const Config& config, NodeId self,
   const std::uint64_t in_use = board.roster.fingerprint();
   const std::uint64_t read_before = std::exchange(board.in_file, roster_of(next)).fingerprint();
   if (board.in_file.fingerprint() != read_before) {
+    const Roster before = board.roster;
     std::erase_if(board.roster.members,
                   [self](const auto& it) { return is_on_the_way(it.first, self); });
     for (const auto& member : board.in_file.members) {
       if (is_on_the_way(member.first, self)) board.roster.members.insert(member);
     }
+    if (before.stand_ins().contains(self)) board.roster.members[self] = before.members.at(self);
   }
   // Only builders use the geometry, and a run may have given them another since.
   // Control nodes need to know whether there is one.
@@ -129,7 +131,10 @@ void post_roster(const Config& config, const Roster& roster) {
   if (!config.roster_board) return;
   RosterBoard& board = *config.roster_board;
   const std::scoped_lock lock(board.mutex);
-  if (std::exchange(board.roster, roster).fingerprint() != roster.fingerprint()) ++board.revision;
+  const Roster before = std::exchange(board.roster, roster);
+  if (before.fingerprint() != roster.fingerprint() || before.stand_ins() != roster.stand_ins()) {
+    ++board.revision;
+  }
 }
 
 bool adopt_roster(Config& config) {
@@ -143,6 +148,7 @@ bool adopt_roster(Config& config) {
   config.hall.redundancy = board.roster.redundancy;
   config.hall.survive = board.roster.survive;
   config.hall.at_least = board.roster.at_least;
+  config.stand_ins = board.roster.stand_ins();
   config.hosts.clear();
   config.racks.clear();
   for (const auto& [node, member] : board.roster.members) {

@@ -134,6 +134,7 @@ class SocketHost::Loop final : public net::Link::Owner {
     std::vector<std::shared_ptr<net::Link>> links;  // By lane. If one breaks, all are closed.
     std::uint64_t order = 0;                        // Among accepted connections.
     security::Rank rank{};
+    std::string host;  // Of a front-end: where it belonged as it was linked.
 
     [[nodiscard]] net::Link& for_bulk() const { return *links.back(); }
   };
@@ -171,6 +172,9 @@ class SocketHost::Loop final : public net::Link::Owner {
     }
     std::ranges::remove_copy_if(peers_ | std::views::keys, std::back_inserter(gone),
                                 std::bind_front(&Loop::belongs, this));
+    for (const auto& [id, peer] : peers_) {
+      if (peer.host != frontends_host(id)) gone.push_back(id);
+    }
     for (const NodeId peer : gone) {
       if (peers_.contains(peer)) on_broken(peer, "it has moved, or left the hall");
     }
@@ -185,11 +189,24 @@ class SocketHost::Loop final : public net::Link::Owner {
         self_.role == Role::builder || self_.role == Role::storage || self_.role == Role::control;
     if (!options_.follows_roster || is_old || (is_counted && !roster.members.contains(self_)))
       return false;
+    if (is_replaced_in(roster)) return false;
     news_identity_ = news.identity;
     news_revision_ = roster.revision;
     post_roster(config_, roster);
     bring_forward(next_poll_, {});
     return true;
+  }
+
+  // A front-end must not take the other machine's host for its own, or it would be let in as that.
+  [[nodiscard]] bool is_replaced_in(const Roster& roster) const {
+    const auto own = roster.members.find(self_);
+    return own != roster.members.end() &&
+           (!own->second.spare.empty() || config_.stand_ins.contains(self_)) &&
+           own->second.present_host() != frontends_host(self_);
+  }
+
+  [[nodiscard]] std::string frontends_host(NodeId node) const {
+    return node.role == Role::frontend && config_.has(node) ? address_of(config_, node).host : "";
   }
 
   [[nodiscard]] bool belongs(NodeId peer) const {
@@ -287,7 +304,7 @@ class SocketHost::Loop final : public net::Link::Owner {
       if (order < old->second.order) return;
       on_broken(peer, "it has called again");
     }
-    auto& links = peers_.emplace(peer, Peer{{}, order, rank}).first->second.links;
+    auto& links = peers_.emplace(peer, Peer{{}, order, rank, frontends_host(peer)}).first->second.links;
     watched_.insert(peer);
     const auto open = [&](net::Connection connection) {
       const auto limits = peer.role == Role::client ? kFromClients : kFromNodes;

@@ -15,6 +15,7 @@
 #include "launch/machine.h"
 #include "launch/node.h"
 #include "launch/preflight.h"
+#include "launch/spare_machine.h"
 #include "launch/up.h"
 
 namespace trainline::cli {
@@ -173,9 +174,10 @@ Exit down(const Invocation& invocation, const std::vector<std::string>& names) {
   return Exit::done;
 }
 
-Exit node(const Invocation& invocation, const std::string& name) {
+Exit node(const Invocation& invocation, const std::string& name, const std::string& spare) {
   const Config& config = invocation.config();
-  if (run_node(config, find_node(config, name))) return Exit::done;
+  const NodeId self = find_node(config, name);
+  if (run_node(spare.empty() ? config : standing_in(config, self, spare), self)) return Exit::done;
   return complain(Exit::refused, name + " is already running");
 }
 
@@ -195,11 +197,11 @@ const Registration kHall([](Commands& commands) {
       .add_option("NODE", *names, "Such as builder-3");
 
   const auto name = std::make_shared<std::string>();
-  commands
-      .add("node", "Run one node in the foreground",
-           [name](const Invocation& invocation) { return node(invocation, *name); })
-      .add_option("NODE", *name, "Such as builder-3")
-      ->required();
+  const auto spare = std::make_shared<std::string>();
+  CLI::App& node_command = commands.add("node", "Run one node in the foreground",
+           [name, spare](const Invocation& invocation) { return node(invocation, *name, *spare); });
+  node_command.add_option("NODE", *name, "Such as builder-3")->required();
+  node_command.add_option("--spare", *spare)->group("");  // Only `trainline spare` gives it.
 });
 
 }  // namespace

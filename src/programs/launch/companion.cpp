@@ -98,6 +98,14 @@ Companion Companion::exporter(const Config& config, NodeId self, bool for_orders
           std::move(command), false,        config};
 }
 
+std::unique_ptr<Companion> Companion::stand_in(const Config& config, NodeId frontend,
+                                               const std::string& host, const std::filesystem::path& folder) {
+  const std::string name = node_name(frontend);
+  return std::unique_ptr<Companion>(
+      new Companion(name, std::nullopt, folder / "stderr.log",
+                    {this_program(), "node", name, "--config", config.file, "--spare", host}));
+}
+
 Companion::Companion(std::string name, std::optional<Address> address, std::filesystem::path log,
                      std::vector<std::string> command, bool wanted, std::optional<Config> config)
     : name_(std::move(name)),

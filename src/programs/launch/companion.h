@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <thread>
 
@@ -17,6 +18,9 @@ class Companion {
   static Companion console(const Config& config, NodeId self);
   // Likewise, so that no folder can hold up a storage node. It runs only while it is wanted.
   static Companion exporter(const Config& config, NodeId self, bool for_orders);
+  // A spare's front-end, whose output goes to `folder`.
+  static std::unique_ptr<Companion> stand_in(const Config& config, NodeId frontend,
+                                             const std::string& host, const std::filesystem::path& folder);
 
   // Does not block.
   void set_wanted(bool wanted) { wanted_ = wanted; }

@@ -67,8 +67,11 @@ void be_reborn(const Config& config, NodeId self) {
   ::sigemptyset(&none);
   ::pthread_sigmask(SIG_SETMASK, &none, nullptr);
   const std::filesystem::path program = this_program();
-  ::execl(program.c_str(), program.c_str(), "node", node_name(self).c_str(), "--config",
-          config.file.c_str(), nullptr);
+  const std::string name = node_name(self);
+  std::vector<const char*> words{program.c_str(), "node", name.c_str(), "--config", config.file.c_str()};
+  if (config.stand_ins.contains(self)) words.insert(words.end(), {"--spare", config.stand_ins.at(self).c_str()});
+  words.push_back(nullptr);
+  ::execv(program.c_str(), const_cast<char* const*>(words.data()));
   throw std::system_error(errno, std::generic_category(), "cannot run " + program.string());
 }
 

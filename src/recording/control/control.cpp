@@ -50,6 +50,7 @@ Control::Control(Host& host, const Config& config, ReplicatedLog& log, CatalogFi
                 planner_.on_command(command);
                 streams_.on_command(command);
                 exports_.on_command(command);
+                spares_.on_command(command);
                 count(command);
                 hurry_if_busy();
               }),
@@ -95,6 +96,8 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& paylo
     }
   } else if (const auto* wish = std::get_if<StreamWish>(&message)) {
     streams_.on_wish(from, *wish);
+  } else if (const auto* offer = std::get_if<SpareOffer>(&message)) {
+    spares_.on_offer(*offer);
   } else if (std::holds_alternative<Farewell>(message)) {
     absent_.on_farewell(from);
   } else if (std::holds_alternative<Unsubscribe>(message)) {
@@ -133,6 +136,7 @@ Duration Control::on_tick() {
   if (coordinates_) placer_.on_tick();
   sweeper_.on_tick(coordinates_);
   if (coordinates_) room_.on_tick();
+  if (coordinates_ && roster_.is_current()) spares_.on_tick();
   constants_.on_tick(coordinates_);
   exports_.on_tick(coordinates_);
   delays_.on_tick(coordinates_);
@@ -190,6 +194,7 @@ void Control::describe(nlohmann::json& status) {
     Beam(config_, view_).add_warnings(catalog, warnings);
     if (const auto shortfall = copies_.shortfall()) warnings.push_back(*shortfall);
     placer_.describe(status, warnings);
+    spares_.add_warnings(warnings);
     absent_.add_warnings(catalog.roster(), warnings);
     for (const auto& [run, what] : sweeper_.waits())
       status["run_waits"][std::to_string(run)] = what;
@@ -225,6 +230,9 @@ void Control::describe(nlohmann::json& status) {
        {"open_runs", catalog.open_runs().size()}});
   room_.describe(status, is_coordinator() && !exports_.keeps_room());
   exports_.describe(status);
+  for (const auto& [node, spare] : catalog.roster().stand_ins()) {
+    status["stand_ins"][node_name(node)] = spare;
+  }
 }
 
 // A retuning of trains that front-ends may have let go could not be applied to them.

@@ -14,6 +14,7 @@
 #include "control/runs/run_desk.h"
 #include "control/runs/stored_constants.h"
 #include "control/runs/sweeper.h"
+#include "control/spare_desk.h"
 #include "control/streams/stream_dealer.h"
 #include "control/table/table_planner.h"
 #include "protocol/vitals_meter.h"
@@ -30,6 +31,7 @@ namespace trainline {
 //   Sweeper        the verdict on a train that nobody holds any more
 //   RoomWatch      when a run must end for lack of room
 //   ConstantsWatch when a run must end because its constants are lost
+//   SpareDesk      when a spare stands in for a front-end
 //   DelayWatch     why trains are late
 //   ExportDesk     what is exported and freed
 //
@@ -70,6 +72,7 @@ class Control : public Node {
   CatalogCheck check_;
   CopyDesk copies_{host_, config_, view_, keeper_.catalog()};
   RosterDesk roster_{host_, config_, view_, keeper_};
+  SpareDesk spares_{host_, config_, view_, keeper_};
   RunDesk desk_;
   ReadingsWriter readings_;
   AbsentStorage absent_{host_, config_, view_};

@@ -32,7 +32,7 @@ using AnyMessage = std::variant<
     ReloadRequest, RosterNews, Drain, StorageFull, KeepRequest, KeepPromise, SalvageRequest,
     PromiseRequest, WitnessCopyRequest, WitnessCopy, RecoverRequest, CatalogQuery, CatalogOffer,
     CatalogRequest, ExportPoll, ExportJobs, ExportQuery, StreamWish, StreamDeal, TuningRequest,
-    CopyRequest, StepFinding, CatalogPart, FeedMark, RestartRequest, Farewell>;
+    CopyRequest, StepFinding, CatalogPart, FeedMark, RestartRequest, Farewell, SpareOffer>;
 
 // Copying or moving so large a variant takes a compiler many seconds, in each file that does it.
 struct Message : AnyMessage {

@@ -46,8 +46,29 @@ void require_own_hall(const Config& config) {
 
 namespace {
 
+// Only the control nodes know which front-ends run on spares.
+Config with_stand_ins(Config config, const StatusOptions& options) {
+  const bool asks_frontend = options.nodes.empty() ||
+                             std::ranges::count(options.nodes, Role::frontend, &NodeId::role) != 0;
+  if (config.spares.hosts.empty() || options.none_listens || !asks_frontend) return config;
+  std::vector<NodeId> controls = config.nodes();
+  std::erase_if(controls, [](NodeId node) { return node.role != Role::control; });
+  const std::vector<NodeStatus> statuses =
+      query_status(config, {.nodes = std::move(controls), .patience = options.patience / 2});
+  const NodeStatus furthest = std::ranges::max(statuses, {}, [](const NodeStatus& it) {
+    return it.fields.value("log_index", std::uint64_t{0});
+  });
+  using Hosts = std::map<std::string, std::string>;
+  config.stand_ins.clear();
+  for (const auto& [name, spare] : furthest.fields.value("stand_ins", Hosts{})) {
+    if (const auto node = parse_node_name(name)) config.stand_ins[*node] = spare;
+  }
+  return config;
+}
+
 // Asks the nodes, and gives what `read` makes of the probe.
-auto ask_nodes(const Config& config, const StatusOptions& options, auto read) {
+auto ask_nodes(const Config& in_file, const StatusOptions& options, auto read) {
+  const Config config = with_stand_ins(in_file, options);
   StatusProbe* listener = nullptr;
   SocketHost host(
       config, SocketHost::new_client(),

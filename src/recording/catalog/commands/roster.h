@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "base/roster.h"
 
@@ -17,6 +18,7 @@ struct SetDuty {
   NodeId node;
   Duty duty = Duty::serving;
   std::uint64_t drain_mark = 0;  // With `drained`.
+  std::string spare;  // Of a front-end, as in the roster.
 };
 
 }  // namespace trainline

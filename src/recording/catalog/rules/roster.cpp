@@ -36,6 +36,7 @@ bool Catalog::execute(const SetRoster& command) {
       member.duty = known->second.duty;
       member.drain_mark = known->second.drain_mark;
       member.has_never_run = known->second.has_never_run;
+      if (member.host == known->second.host) member.spare = known->second.spare;
     } else {
       member.has_never_run = node.role == Role::storage && before.revision != 0;
     }
@@ -48,6 +49,11 @@ bool Catalog::execute(const SetDuty& command) {
   Roster& roster = state_.roster;
   const auto found = roster.members.find(command.node);
   if (command.revision != roster.revision + 1 || found == roster.members.end()) return false;
+  if (!command.spare.empty() &&
+      (command.node.role != Role::frontend || roster.frontend_on(command.spare))) {
+    return false;
+  }
+  found->second.spare = command.spare;
   found->second.duty = command.duty;
   found->second.has_never_run = false;
   found->second.drain_mark = command.drain_mark;

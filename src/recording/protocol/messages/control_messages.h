@@ -60,6 +60,12 @@ struct ControlBeat {
 // A storage node's last word when it is stopped on purpose. A control node answers with the same.
 struct Farewell {};
 
+// A spare machine's heartbeat.
+struct SpareOffer {
+  std::string host;
+  std::string trouble;  // Why a module's packets could not be redirected.
+};
+
 // Asks for a Reply once storage nodes' disks have this change. A control node passes it on to them.
 struct CopyRequest {
   std::uint64_t request = 0;
