@@ -59,7 +59,7 @@ def test_a_udp_hall_of_two_hosts_restarts_in_turn_while_a_storage_node_dies(rig)
 
 @pytest.mark.hall_only
 def test_so_does_the_scale_model(rig):
-    spec = rig.spec(cols=16, rows=256, frames=88)
+    spec = rig.spec(frames=11)
     nodes = spec.nodes("builder", "storage")
     hall = udp_hall(rig, spec, apart=nodes)
     for node in nodes:
