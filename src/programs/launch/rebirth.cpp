@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <system_error>
@@ -40,7 +41,10 @@ std::string objection_to_rebirth(const Config& config, NodeId self, const Keys& 
   try {
     const Config next = load_config(config.file);
     if (!next.has(self)) return "its file no longer has it";
-    if (keys_of_whole_hall(next) != keys || next.hall.data_dir != config.hall.data_dir ||
+    const auto nodes_of = [](const FurtherDetector& it) {
+      return std::tuple(it.detector.shape, it.detector.beat.period, it.detector.source, it.builders);
+    };
+    if (keys_of_whole_hall(next) != keys || !std::ranges::equal(next.further, config.further, {}, nodes_of, nodes_of) || next.hall.data_dir != config.hall.data_dir ||
         spans_hosts(next) != spans_hosts(config)) {
       return "its file has changes that take effect only while the hall is down";
     }

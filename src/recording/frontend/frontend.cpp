@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/overloaded.h"
+#include "catalog/tracks.h"
 #include "frontend/pull_answer.h"
 #include "protocol/train_spans.h"
 
@@ -118,7 +119,8 @@ void Frontend::describe(nlohmann::json& status) {
                  {"sent_bytes", sent_bytes_},
                  {"source_cpu_s", digitizer_.source_cpu_seconds()}});
   status["source_keeps"] = config_.detector.keeps_trains_in_restart();
-  if (!mirror_.catalog().open_runs().empty()) status["unsaved_s"] = to_seconds(unsaved_for());
+  if (!mirror_.catalog().open_runs(config_.detector.shape.detector).empty())
+    status["unsaved_s"] = to_seconds(unsaved_for());
   for (const auto& [name, number] : digitizer_.source_figures().numbers) status[name] = number;
   if (const SeriesIntake* series = digitizer_.series()) {
     status["images_kept_out"] = series->images_kept_out();
@@ -241,7 +243,7 @@ void Frontend::on_readout(TrainKey train) {
 void Frontend::on_command(const Command& command) {
   recipes_.constants().on_command(command);
   if (const auto* decide = std::get_if<Decide>(&command)) {
-    if (is_track(decide->run)) return;
+    if (!is_of_detector(mirror_.catalog(), decide->run, config_.detector.shape.detector)) return;
     const TrainKey train = decide->verdict.train_key(decide->run);
     if (decide->verdict.saved()) dispatcher_.on_saved(train, decide->verdict);
     cutter_.forget_closed(train);

@@ -12,6 +12,16 @@ namespace trainline {
 
 // ---- From clients
 
+// What a run asks of one of the further detectors that it records.
+struct DetectorRequest {
+  std::string name;
+  std::optional<Processing> processing;
+  Keep keep = Keep::all;
+  std::optional<Geometry> geometry;
+  std::uint32_t audited_per_million = 0;
+  bool required = false;
+};
+
 struct StartRequest {
   std::uint64_t request = 0;
   std::optional<std::uint64_t> trains;
@@ -29,6 +39,7 @@ struct StartRequest {
   bool may_queue = false;              // Behind the runs that have triggers to come.
   std::optional<TrainId> first_train;  // Of an armed run.
   std::optional<Binning> integration;
+  std::vector<DetectorRequest> detectors;
 
   [[nodiscard]] bool goes_by_photons() const {
     return processing == Processing::photons || keep != Keep::all || integration;
@@ -53,6 +64,7 @@ struct TuningRequest {
   std::uint64_t request = 0;
   std::optional<TrainId> from;
   std::uint64_t changes = 0;
+  DetectorId detector{};
 };
 
 // Has the catalog served as the running nodes know it.
