@@ -145,7 +145,8 @@ std::unique_ptr<Node> Hall::make_node(Process& process) {
                                        control_disks[index]);
     default:
       if (index > config.sources.size()) {
-        return plan.spare_for(process, config, config.spares.hosts.at(index - spare_node(config, 0).index));
+        return plan.spare_for(process, config,
+                              config.spares.hosts.at(index - spare_node(config, 0).index));
       }
       if (index != 0) {
         return std::make_unique<Supplier>(process, config, config.sources[index - 1], 1 << 20);

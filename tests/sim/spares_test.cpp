@@ -1,5 +1,5 @@
-// A spare machine stands in for a front-end. It takes the dead one's place in the simulated network,
-// so that the old machine is turned away is left to tests/system.
+// A spare machine stands in for a front-end. It takes the dead one's place in the simulated
+// network, so that the old machine is turned away is left to tests/system.
 
 #include <climits>
 
@@ -113,8 +113,8 @@ TEST_P(Spares, OneStandsInBesideAnotherFault) {
   const auto& run = record();
   kill_machine_of(kVictim);
   hall->wait(world.random.between(0s, 3s));
-  const NodeId other =
-      world.random.pick({control_node(0), builder_node(0), storage_node(0), spare_node(hall->config, 0)});
+  const NodeId other = world.random.pick(
+      {control_node(0), builder_node(0), storage_node(0), spare_node(hall->config, 0)});
   suffer(world.random.pick({crash, power_off, pause})(*hall, other), world.random.between(0s, 4s));
   hall->wait(15s);
   EXPECT_EQ(stand_ins().size(), 1U);

@@ -26,7 +26,7 @@ struct Roster {
     Duty duty = Duty::serving;
     bool has_never_run = false;    // A storage node that was added. Its first SetDuty ends that.
     std::uint64_t drain_mark = 0;  // Of the folder that was drained, if known.
-    std::string spare;  // The host that stands in for a front-end's own. Usually empty.
+    std::string spare;             // The host that stands in for a front-end's own. Usually empty.
 
     [[nodiscard]] const std::string& present_host() const { return spare.empty() ? host : spare; }
   };

@@ -22,7 +22,8 @@ constexpr std::array kComparedElsewhere{"devices"sv,       "hosts"sv,        "ra
 constexpr std::array kOwn{"hall.data_dir"sv, "hall.secrets_dir"sv, "hall.id"sv, "hall.users"sv,
                           "detector.udp_host"sv};
 // Their folders may differ between machines.
-constexpr std::array kInputFiles{"file"sv, "gain_file"sv, "replay_file"sv, "plugin"sv, "redirect"sv};
+constexpr std::array kInputFiles{"file"sv, "gain_file"sv, "replay_file"sv, "plugin"sv,
+                                 "redirect"sv};
 
 // Equal for values that mean the same, such as 10 and 10.0.
 std::string text_of(std::string_view key, const toml::node& value) {

@@ -70,9 +70,11 @@ void read_spares(Section& section, const std::filesystem::path& folder, Config& 
     if (!is_host_name(host) || is_loopback(host)) {
       section.fail("hosts", fmt::format(R"("{}" is not another machine's name or address)", host));
     }
-    if (std::ranges::count(spares.hosts, host) > 1) section.fail("hosts", host + " is listed twice");
+    if (std::ranges::count(spares.hosts, host) > 1)
+      section.fail("hosts", host + " is listed twice");
   }
-  for (unsigned module = 0; !spares.hosts.empty() && module < config.count(Role::frontend); ++module) {
+  for (unsigned module = 0; !spares.hosts.empty() && module < config.count(Role::frontend);
+       ++module) {
     const NodeId node = frontend_node(module);
     if (is_loopback(address_of(config, node).host)) {
       section.fail("hosts", node_name(node) + " needs a host in [hosts] for a spare to stand in");

@@ -304,7 +304,8 @@ class SocketHost::Loop final : public net::Link::Owner {
       if (order < old->second.order) return;
       on_broken(peer, "it has called again");
     }
-    auto& links = peers_.emplace(peer, Peer{{}, order, rank, frontends_host(peer)}).first->second.links;
+    auto& links =
+        peers_.emplace(peer, Peer{{}, order, rank, frontends_host(peer)}).first->second.links;
     watched_.insert(peer);
     const auto open = [&](net::Connection connection) {
       const auto limits = peer.role == Role::client ? kFromClients : kFromNodes;

@@ -43,7 +43,8 @@ bool changes_the_hall(const CLI::App* command) {
                                  "down",
                                  "reload",
                                  "drain",
-                                 "restart", "spare",
+                                 "restart",
+                                 "spare",
                                  "recover"};
   return std::ranges::any_of(kChanging, [name = full_name(command)](const char* it) {
     return name == std::string("trainline ") + it;

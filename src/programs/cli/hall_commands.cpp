@@ -198,8 +198,9 @@ const Registration kHall([](Commands& commands) {
 
   const auto name = std::make_shared<std::string>();
   const auto spare = std::make_shared<std::string>();
-  CLI::App& node_command = commands.add("node", "Run one node in the foreground",
-           [name, spare](const Invocation& invocation) { return node(invocation, *name, *spare); });
+  CLI::App& node_command = commands.add(
+      "node", "Run one node in the foreground",
+      [name, spare](const Invocation& invocation) { return node(invocation, *name, *spare); });
   node_command.add_option("NODE", *name, "Such as builder-3")->required();
   node_command.add_option("--spare", *spare)->group("");  // Only `trainline spare` gives it.
 });

@@ -99,7 +99,8 @@ Companion Companion::exporter(const Config& config, NodeId self, bool for_orders
 }
 
 std::unique_ptr<Companion> Companion::stand_in(const Config& config, NodeId frontend,
-                                               const std::string& host, const std::filesystem::path& folder) {
+                                               const std::string& host,
+                                               const std::filesystem::path& folder) {
   const std::string name = node_name(frontend);
   return std::unique_ptr<Companion>(
       new Companion(name, std::nullopt, folder / "stderr.log",

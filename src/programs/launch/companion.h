@@ -20,7 +20,8 @@ class Companion {
   static Companion exporter(const Config& config, NodeId self, bool for_orders);
   // A spare's front-end, whose output goes to `folder`.
   static std::unique_ptr<Companion> stand_in(const Config& config, NodeId frontend,
-                                             const std::string& host, const std::filesystem::path& folder);
+                                             const std::string& host,
+                                             const std::filesystem::path& folder);
 
   // Does not block.
   void set_wanted(bool wanted) { wanted_ = wanted; }

@@ -42,10 +42,12 @@ std::string objection_to_rebirth(const Config& config, NodeId self, const Keys& 
     const Config next = load_config(config.file);
     if (!next.has(self)) return "its file no longer has it";
     const auto nodes_of = [](const FurtherDetector& it) {
-      return std::tuple(it.detector.shape, it.detector.beat.period, it.detector.source, it.builders);
+      return std::tuple(it.detector.shape, it.detector.beat.period, it.detector.source,
+                        it.builders);
     };
-    if (keys_of_whole_hall(next) != keys || !std::ranges::equal(next.further, config.further, {}, nodes_of, nodes_of) || next.hall.data_dir != config.hall.data_dir ||
-        spans_hosts(next) != spans_hosts(config)) {
+    if (keys_of_whole_hall(next) != keys ||
+        !std::ranges::equal(next.further, config.further, {}, nodes_of, nodes_of) ||
+        next.hall.data_dir != config.hall.data_dir || spans_hosts(next) != spans_hosts(config)) {
       return "its file has changes that take effect only while the hall is down";
     }
     // The others' inputs take too long to read beside their trains.
@@ -72,8 +74,10 @@ void be_reborn(const Config& config, NodeId self) {
   ::pthread_sigmask(SIG_SETMASK, &none, nullptr);
   const std::filesystem::path program = this_program();
   const std::string name = node_name(self);
-  std::vector<const char*> words{program.c_str(), "node", name.c_str(), "--config", config.file.c_str()};
-  if (config.stand_ins.contains(self)) words.insert(words.end(), {"--spare", config.stand_ins.at(self).c_str()});
+  std::vector<const char*> words{program.c_str(), "node", name.c_str(), "--config",
+                                 config.file.c_str()};
+  if (config.stand_ins.contains(self))
+    words.insert(words.end(), {"--spare", config.stand_ins.at(self).c_str()});
   words.push_back(nullptr);
   ::execv(program.c_str(), const_cast<char* const*>(words.data()));
   throw std::system_error(errno, std::generic_category(), "cannot run " + program.string());

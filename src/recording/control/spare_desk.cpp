@@ -24,13 +24,15 @@ void SpareDesk::on_command(const Command& command) {
   if (const auto* set = std::get_if<SetDuty>(&command); set && set->node.role == Role::frontend) {
     moved_at_[set->node.index] = host_.now();
   } else if (const auto* decide = std::get_if<Decide>(&command); decide && !is_track(decide->run)) {
-    for (const unsigned module : decide->verdict.present().members()) saved_at_[module] = host_.now();
+    for (const unsigned module : decide->verdict.present().members())
+      saved_at_[module] = host_.now();
   }
 }
 
 void SpareDesk::on_tick() {
   const Catalog& catalog = keeper_.catalog();
-  if (spares_.empty() || catalog.open_runs().empty() || host_.now() - proposed_at_ < kProposeEvery) {
+  if (spares_.empty() || catalog.open_runs().empty() ||
+      host_.now() - proposed_at_ < kProposeEvery) {
     return;
   }
   // If it hears none of several, the fault is hardly a front-end's.
@@ -40,8 +42,9 @@ void SpareDesk::on_tick() {
     const std::optional<std::string> spare = is_dead(module) ? free_spare() : std::nullopt;
     if (!spare) continue;
     proposed_at_ = host_.now();
-    return keeper_.propose({SetDuty{
-        .revision = catalog.roster().revision + 1, .node = frontend_node(module), .spare = *spare}});
+    return keeper_.propose({SetDuty{.revision = catalog.roster().revision + 1,
+                                    .node = frontend_node(module),
+                                    .spare = *spare}});
   }
 }
 

@@ -14,8 +14,8 @@ namespace trainline {
 // so a module has one front-end at each revision, and a spare at most one module.
 //
 // A front-end is taken for dead when a run is open, it has been silent for `buffer_s`, and no train
-// has lately been saved with its module. By then a pause would have cost trains too. A mistake costs
-// the module's trains until the spare has proved its step, and never a wrong frame.
+// has lately been saved with its module. By then a pause would have cost trains too. A mistake
+// costs the module's trains until the spare has proved its step, and never a wrong frame.
 class SpareDesk {
  public:
   SpareDesk(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper)
@@ -42,7 +42,7 @@ class SpareDesk {
   const HallView& view_;
   CatalogKeeper& keeper_;
   const Instant born_ = host_.now();
-  std::map<std::string, Spare> spares_;  // By host.
+  std::map<std::string, Spare> spares_;   // By host.
   std::map<unsigned, Instant> saved_at_;  // By module. These two are kept only if there are spares.
   std::map<unsigned, Instant> moved_at_;
   Instant proposed_at_{};

@@ -54,7 +54,8 @@ void Spare::redirect_next() {
       is_own ? *to_redirect_.find(*frontend_) : *to_redirect_.begin();
   is_redirecting_ = true;
   host_.offload(
-      Host::Pool::source, [order, redirect = hooks_.redirect] { redirect(order.first, order.second); },
+      Host::Pool::source,
+      [order, redirect = hooks_.redirect] { redirect(order.first, order.second); },
       [this, order](const std::exception_ptr& error) {
         is_redirecting_ = false;
         trouble_.clear();

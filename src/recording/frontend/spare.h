@@ -11,8 +11,8 @@
 namespace trainline {
 
 // The client that runs on a spare machine. It offers the machine to the control nodes, and follows
-// the roster: while that names it for a front-end, it runs the front-end. Whenever it gains or loses
-// a module, it has the module's packets sent to where the roster now says.
+// the roster: while that names it for a front-end, it runs the front-end. Whenever it gains or
+// loses a module, it has the module's packets sent to where the roster now says.
 class Spare final : public Node {
  public:
   struct Hooks {

@@ -24,7 +24,7 @@ def module_sent_to(address, port):
     try:
         yield
     finally:
-        subprocess.run("nft delete table ip moved".split(), check=True)
+        subprocess.run(["nft", "delete", "table", "ip", "moved"], check=True)
 
 
 def test_a_spare_stands_in_and_the_old_machine_is_turned_away_until_the_release(rig, tmp_path):

@@ -18,7 +18,7 @@ struct SetDuty {
   NodeId node;
   Duty duty = Duty::serving;
   std::uint64_t drain_mark = 0;  // With `drained`.
-  std::string spare;  // Of a front-end, as in the roster.
+  std::string spare;             // Of a front-end, as in the roster.
 };
 
 }  // namespace trainline
