@@ -17,6 +17,8 @@ Plan crystal_hall(unsigned modules, unsigned builders, unsigned storage) {
   Plan plan;
   Config& config = plan.config;
   config.detector.shape = {.modules = modules, .frames = 20, .rows = 17, .cols = 64};
+  // Half of a machine of 16 GB, in fragments of 46 MB.
+  config.detector.affordable_bytes = 173 * config.detector.shape.fragment_bytes();
   config.hall.builders = builders;
   config.hall.storage = storage;
   config.hall.builder_memory_bytes = 8 * config.detector.shape.train_bytes();
