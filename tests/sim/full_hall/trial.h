@@ -23,8 +23,10 @@ struct Trial {
   unsigned builders = 112;
   unsigned storage = 56;
   unsigned trains = 768;
+  unsigned trains_per_file = 256;
   double gbit_s = 2.2;
   bool bright = false;
+  bool dark = false;  // It is then sealed once its constants are, and computing those takes 1 s.
   double load = 0.8;  // Of all storage links together, before any fault. It sets the train rate.
   double buffer_w = 3;
   Links links = Links::equal;
@@ -35,7 +37,9 @@ struct Trial {
   unsigned lost_builders = 0;
   unsigned lost_control = 0;
   unsigned slowed_storage = 0;  // And these keep a third of their speed.
-  unsigned faults_at = 64;      // The train at whose trigger the faults begin.
+  // So often a second, a builder hears nothing from some storage node for a while, and parks.
+  double silences_hz = 0;
+  unsigned faults_at = 64;  // The train at whose trigger the faults begin.
 
   std::uint64_t seed = 1;
 };
@@ -55,9 +59,10 @@ struct Figures {
   double from_storage = 0;
   // By storage node that is left: its part of what builders sent, over its part of the speed.
   std::vector<double> shares;
-  double sealed_w = 0;  // After the last verdict.
-  double files = 0;     // For a module and range.
-  std::string failure;  // A broken promise, or what never ended.
+  double sealed_w = 0;    // After the last verdict.
+  double gathered_w = 0;  // Likewise, until every module's files are HDF5.
+  double files = 0;       // For a module and range.
+  std::string failure;    // A broken promise, or what never ended.
 };
 
 Figures play(const Trial& trial, Trace trace);
