@@ -245,21 +245,26 @@ void Checker::check_frames(const Run& run, const Train& train, const LedgerRow& 
       kept.push_back(position);
     }
   }
-  if (const auto reasons = recorded_reasons(row, first);
-      std::ranges::count(reasons, FrameReason::shed) != 0) {
+  const std::vector<FrameReason> reasons = recorded_reasons(row, first);
+  if (!reasons.empty() && std::ranges::count(reasons, FrameReason::shed) != row.shed_frames) {
+    return world_.fail("{} has other frames shed than its ledger says", name);
+  }
+  if (row.shed_frames != 0 && index) {
     const std::vector<unsigned> due = std::exchange(kept, {});
-    for (unsigned at = 0; at < reasons.size(); ++at) {
+    unsigned owed = 0;
+    for (unsigned at = 0; at < settings.shape.frames; ++at) {
       const bool is_hit = settings.keep == Keep::spots
                               ? spots.counts[at] >= tuning->spots.min_spots
                               : tuning->is_hit(lit[at], settings.shape.modules * pixels);
-      if (is_kept(reasons[at])) {
+      if (std::ranges::count(index->chunks, at, &Chunk::position) != 0) {
         kept.push_back(at);
       } else if (is_hit || settings.audits(row.train, at)) {
         return world_.fail("{} has shed a hit or an audited frame", name);
-      } else if (reasons[at] != FrameReason::shed && std::ranges::count(due, at) != 0) {
-        return world_.fail("{} calls a frame blank that could not be judged", name);
+      } else {
+        owed += std::ranges::count(due, at);
       }
     }
+    if (owed > row.shed_frames) return world_.fail("{} has shed more than its ledger says", name);
   }
   if (row.frames != kept.size()) return world_.fail("{} names a wrong number of frames", name);
   std::optional<FrameNotes> notes;

@@ -1,6 +1,8 @@
 // Runs that keep spots, on links that cannot carry all frames. The checker compares each decision
 // and pixel with the detector's, and fails if a hit is shed.
 
+#include <map>
+
 #include "sim/crystal_run.h"
 #include "sim/script.h"
 
@@ -47,6 +49,29 @@ TEST_P(Veto, WithoutControlNodesBlanksInDoubtAreShedAndNoHit) {
   const CrystalRun::Figures figures = recording.finish();
   EXPECT_EQ(recording.run().tally.complete, 45U);
   EXPECT_EQ(figures.kept_hits, figures.hits);
+  EXPECT_GT(recording.run().harvest.shed_frames, 0U);
+}
+
+TEST_P(Veto, AnAdoptedTrainStillSaysWhatItHasShed) {
+  Hall& hall = open_hall();
+  CrystalRun recording(hall, 3 * kTooSlow, {.trains = 45});
+  std::map<TrainId, std::uint32_t> shed;
+  hall.network.tap = [&](NodeId from, NodeId /*to*/, const Message& message) {
+    if (from.role != Role::builder) return true;
+    for (const Decide& it : proposed(message)) shed[it.verdict.train] = it.verdict.shed_frames;
+    return proposed(message).empty();
+  };
+  power_off(hall, frontend_node(1));
+  until([&] { return shed.size() == 45; });
+  for (const NodeId node : all(Role::builder)) hall.crash(node);
+  for (const NodeId node : all(Role::frontend)) hall.crash(node);
+  hall.network.tap = nullptr;
+  for (const NodeId node : hall.config.nodes()) hall.start(node);
+  recording.finish();
+  for (const auto& [train, frames] : shed) {
+    EXPECT_FALSE(verdict(recording.run(), train).result);
+    EXPECT_EQ(verdict(recording.run(), train).shed_frames, frames);
+  }
   EXPECT_GT(recording.run().harvest.shed_frames, 0U);
 }
 

@@ -70,6 +70,7 @@ Verdict given_by(const Attempt& attempt, const Verdict* decided, unsigned module
   Verdict verdict{.train = last.key.train, .attempt = last.key.attempt, .frames = last.frames};
   verdict.pieces.resize(modules);
   verdict.parity_is_copy = last.parity_is_copy;
+  verdict.shed_frames = last.shed_frames;
   ModuleSet covered = ModuleSet::first(modules);
   if (last.key.part.kind == Part::Kind::parity) covered = covered & last.modules;
   unsigned rows = 0;

@@ -35,6 +35,7 @@ void restate_for_single_train(Verdict& verdict) {
   verdict.detail = std::move(row.detail);
   verdict.triggered_at = row.triggered_at;
   verdict.time_quality = row.time_quality;
+  verdict.shed_frames = row.shed_frames;
   verdict.out_of_step = std::move(row.out_of_step);
   verdict.block = {};
   verdict.results.clear();
@@ -144,6 +145,7 @@ void Attempt::label_pieces() {
   if (train_.count != 0) {
     return delivery_->set_block({train_.count, stored_as_, missing_.gaps(steps_, true)});
   }
+  delivery_->set_shed_frames(stored_as_.front().shed_frames);
   const TrainStep& step = steps_.front();
   const bool is_sure = step.time_quality == TimeQuality::measured;
   delivery_->set_trigger(is_sure ? step.triggered_at : WallTime{}, step.apart);
@@ -226,6 +228,8 @@ void Attempt::keep_chosen_frames() {
   for (std::uint32_t offset = 0; offset < trains(); ++offset) {
     const auto& found = findings_[offset];
     stored_as_[offset].frames = found ? std::ranges::count_if(found->decided.reasons, is_kept) : 0;
+    stored_as_[offset].shed_frames =
+ found ? std::ranges::count(found->decided.reasons, FrameReason::shed) : 0;
   }
   label_pieces();
   for (const unsigned module : whole_.members()) {

@@ -23,7 +23,7 @@ class Shortlist {
 
   // It forgets the reasons, but not what has been given up.
   void clear();
-  // `is_measured`: the train has a result, which can record what is shed.
+  // `is_measured`: the train has a result. Otherwise any of its frames may be a hit.
   void list(std::uint32_t offset, const RunSettings& settings, TrainId train,
             std::span<const FrameReason> reasons, bool is_measured);
   void list_for_viewers(std::uint32_t offset, std::span<const std::uint32_t> positions);

@@ -43,6 +43,7 @@ struct BlockTrain {
   std::uint32_t frames = 0;
   WallTime triggered_at{};
   TimeQuality time_quality = TimeQuality::scheduled;
+  std::uint32_t shed_frames = 0;
   auto operator<=>(const BlockTrain&) const = default;
 };
 

@@ -72,6 +72,7 @@ struct PieceInfo {
   TrainBlock block;          // As the attempt had it. `frames` is then the sum over its trains.
   bool parity_is_copy =
       false;  // Every piece of such an attempt says so (processing/parity/parity.h).
+  std::uint32_t shed_frames = 0;  // As in Verdict.
   auto operator<=>(const PieceInfo&) const = default;
 };
 

@@ -33,6 +33,7 @@ void narrow_to_its_train(const Verdict& verdict, LedgerRow& row) {
   const BlockTrain own =
       row.offset < verdict.block.trains.size() ? verdict.block.trains[row.offset] : BlockTrain{};
   row.frames = own.frames;
+  row.shed_frames = own.shed_frames;
   row.triggered_at = own.triggered_at;
   row.time_quality = own.time_quality;
   if (row.offset < verdict.results.size()) row.result = verdict.results[row.offset];
@@ -41,7 +42,7 @@ void narrow_to_its_train(const Verdict& verdict, LedgerRow& row) {
   if (!verdict.saved() || row.modules.empty()) {
     row.outcome = Outcome::lost;
     row.attempt = {};
-    row.frames = 0;
+    row.frames = row.shed_frames = 0;
     row.pieces.clear();
     row.result.reset();
     row.layout = {};
@@ -83,7 +84,8 @@ LedgerRow row_of(const Verdict& verdict, std::uint32_t offset, std::uint64_t ste
                 .block_first = verdict.train,
                 .block_count = std::max(verdict.block.count, 1U),
                 .offset = offset,
-                .modules = verdict.present()};
+                .modules = verdict.present(),
+ .shed_frames = verdict.shed_frames};
   if (verdict.block.count != 0) narrow_to_its_train(verdict, row);
   return row;
 }

@@ -36,6 +36,7 @@ struct LedgerRow {
   std::uint32_t block_count = 1;  // How many trains those pieces are for.
   std::uint32_t offset = 0;       // Chunk::train of its frames.
   ModuleSet modules;              // Those whose frames of it are stored.
+  std::uint32_t shed_frames = 0;
 
   [[nodiscard]] bool saved() const { return outcome != Outcome::lost; }
   [[nodiscard]] ModuleSet present() const { return modules; }

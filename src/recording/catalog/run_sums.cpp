@@ -31,7 +31,6 @@ void count(Harvest& harvest, const TrainResult& result) {
   harvest.uncalibrated += result.uncalibrated;
   harvest.invalid += result.invalid;
   harvest.clipped_for_stages += result.clipped_for_stages;
-  harvest.shed_frames += std::ranges::count(result.by_frame.reasons, FrameReason::shed);
   for (const unsigned chips : result.by_frame.doubtful_chips) harvest.doubtful_chips += chips;
   for (const StageResult& stage : result.stages) {
     if (stage.state != StageResult::State::done) ++harvest.stage_misses[stage.name];
@@ -54,6 +53,7 @@ void count(Run& run, const Verdict& verdict) {
     count_outcome(run, row, trains);
     for (std::uint32_t offset = first; row.saved() && offset < first + trains; ++offset) {
       if (is_filtered_by_older_tuning(run, verdict, offset)) ++run.filtered_by_older_tuning;
+      run.harvest.shed_frames += verdict.at(offset).shed_frames;
       if (const TrainResult* result = verdict.result_at(offset)) count(run.harvest, *result);
     }
   }

@@ -151,7 +151,7 @@ std::vector<BlockSpan> Verdict::alike() const {
 }
 
 BlockTrain Verdict::at(std::uint32_t offset) const {
-  if (block.count == 0) return {frames, triggered_at, time_quality};
+  if (block.count == 0) return {frames, triggered_at, time_quality, shed_frames};
   return offset < block.trains.size() ? block.trains[offset] : BlockTrain{};
 }
 
@@ -184,7 +184,8 @@ PieceInfo Verdict::info(RangeKey range, Part part, Digest digest) const {
           .triggered_at = triggered_at,
           .out_of_step = out_of_step,
           .block = block,
-          .parity_is_copy = parity_is_copy};
+          .parity_is_copy = parity_is_copy,
+ .shed_frames = shed_frames};
 }
 
 bool Verdict::has(const std::vector<Part>& parts) const {

@@ -57,6 +57,7 @@ struct Verdict {
   // of the run. Only the catalog sets this.
   std::vector<BlockSpan> trimmed;
   bool parity_is_copy = false;  // As in PieceInfo.
+  std::uint32_t shed_frames = 0;  // Of a single train: those with FrameReason::shed.
 
   [[nodiscard]] bool saved() const { return outcome != Outcome::lost; }
   // With those that are trimmed.

@@ -40,6 +40,8 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   void grow(unsigned module, Bytes so_far, std::uint32_t crc, bool whole);
   // Before any piece is offered: they hold fewer frames than the train.
   void set_frames(unsigned frames) { frames_ = frames; }
+  // Likewise, of a single train.
+  void set_shed_frames(unsigned frames) { shed_frames_ = frames; }
   // Likewise: what the modules' headers have shown.
   void set_trigger(WallTime time, FrameHeaders out_of_step) {
     triggered_at_ = time;
@@ -121,6 +123,7 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   PieceKey first_;
   std::uint32_t max_piece_;
   std::uint32_t frames_ = settings_.frames();
+  std::uint32_t shed_frames_ = 0;
   WallTime triggered_at_{};
   FrameHeaders out_of_step_;
   TrainBlock block_;

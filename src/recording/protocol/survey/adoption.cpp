@@ -62,6 +62,7 @@ std::vector<Verdict> readable_attempts(const Run& run, const Survey& survey, Tra
     verdict.train = info.key.train;
     verdict.pieces.resize(modules);
     verdict.frames = info.frames;
+    verdict.shed_frames = info.shed_frames;
     verdict.parity_is_copy = info.parity_is_copy;
     if (info.triggered_at != WallTime{}) {
       verdict.triggered_at = info.triggered_at;

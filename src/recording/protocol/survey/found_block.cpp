@@ -37,6 +37,7 @@ TrainBlock found_block(const std::vector<const TrainBlock*>& pieces) {
       const std::uint32_t frames = std::max(known.frames, piece->trains[at].frames);
       if (piece->trains[at].time_quality != TimeQuality::scheduled) known = piece->trains[at];
       known.frames = frames;
+      known.shed_frames = piece->trains[at].shed_frames;
     }
     ModuleSet own;
     for (const auto& [module, witness] : witnesses) {
