@@ -55,22 +55,26 @@ TEST_P(Veto, WithoutControlNodesBlanksInDoubtAreShedAndNoHit) {
 TEST_P(Veto, AnAdoptedTrainStillSaysWhatItHasShed) {
   Hall& hall = open_hall();
   CrystalRun recording(hall, 3 * kTooSlow, {.trains = 45});
-  std::map<TrainId, std::uint32_t> shed;
+  std::map<TrainId, std::map<AttemptId, std::uint32_t>> shed;
   hall.network.tap = [&](NodeId from, NodeId /*to*/, const Message& message) {
     if (from.role != Role::builder) return true;
-    for (const Decide& it : proposed(message)) shed[it.verdict.train] = it.verdict.shed_frames;
+    for (const Decide& it : proposed(message)) {
+ shed[it.verdict.train][it.verdict.attempt] = it.verdict.shed_frames;
+}
     return proposed(message).empty();
   };
   power_off(hall, frontend_node(1));
   until([&] { return shed.size() == 45; });
+  hall.wait(5s);  // For second attempts to end.
   for (const NodeId node : all(Role::builder)) hall.crash(node);
   for (const NodeId node : all(Role::frontend)) hall.crash(node);
   hall.network.tap = nullptr;
   for (const NodeId node : hall.config.nodes()) hall.start(node);
   recording.finish();
-  for (const auto& [train, frames] : shed) {
-    EXPECT_FALSE(verdict(recording.run(), train).result);
-    EXPECT_EQ(verdict(recording.run(), train).shed_frames, frames);
+  for (const auto& [train, by_attempt] : shed) {
+    const Verdict& adopted = verdict(recording.run(), train);
+    EXPECT_FALSE(adopted.result);
+    EXPECT_EQ(adopted.shed_frames, by_attempt.at(adopted.attempt));
   }
   EXPECT_GT(recording.run().harvest.shed_frames, 0U);
 }
