@@ -59,8 +59,8 @@ TEST_P(Veto, AnAdoptedTrainStillSaysWhatItHasShed) {
   hall.network.tap = [&](NodeId from, NodeId /*to*/, const Message& message) {
     if (from.role != Role::builder) return true;
     for (const Decide& it : proposed(message)) {
- shed[it.verdict.train][it.verdict.attempt] = it.verdict.shed_frames;
-}
+      shed[it.verdict.train][it.verdict.attempt] = it.verdict.shed_frames;
+    }
     return proposed(message).empty();
   };
   power_off(hall, frontend_node(1));

@@ -71,7 +71,7 @@ class RowPrinter {
         row.saved() ? row.frames : 0, triggered / kSecond, triggered % kSecond, decided / kSecond,
         decided % kSecond, stored_bytes(row),
         lost_packets_json(row) + trigger_json(row) +
- (row.shed_frames == 0 ? "" : fmt::format(R"(,"shed_frames":{})", row.shed_frames)) +
+            (row.shed_frames == 0 ? "" : fmt::format(R"(,"shed_frames":{})", row.shed_frames)) +
             (is_unverified(settings, row) ? R"(,"unverified":true)" : "") +
             destroyed_json(destroyed_of(row)) + nodes_json("more_on", row.more_on) +
             nodes_json("maybe_more_on", row.maybe_more_on) + sources_json(row.train));

@@ -229,7 +229,7 @@ void Attempt::keep_chosen_frames() {
     const auto& found = findings_[offset];
     stored_as_[offset].frames = found ? std::ranges::count_if(found->decided.reasons, is_kept) : 0;
     stored_as_[offset].shed_frames =
- found ? std::ranges::count(found->decided.reasons, FrameReason::shed) : 0;
+        found ? std::ranges::count(found->decided.reasons, FrameReason::shed) : 0;
   }
   label_pieces();
   for (const unsigned module : whole_.members()) {

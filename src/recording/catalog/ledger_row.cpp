@@ -85,7 +85,7 @@ LedgerRow row_of(const Verdict& verdict, std::uint32_t offset, std::uint64_t ste
                 .block_count = std::max(verdict.block.count, 1U),
                 .offset = offset,
                 .modules = verdict.present(),
- .shed_frames = verdict.shed_frames};
+                .shed_frames = verdict.shed_frames};
   if (verdict.block.count != 0) narrow_to_its_train(verdict, row);
   return row;
 }

@@ -185,7 +185,7 @@ PieceInfo Verdict::info(RangeKey range, Part part, Digest digest) const {
           .out_of_step = out_of_step,
           .block = block,
           .parity_is_copy = parity_is_copy,
- .shed_frames = shed_frames};
+          .shed_frames = shed_frames};
 }
 
 bool Verdict::has(const std::vector<Part>& parts) const {

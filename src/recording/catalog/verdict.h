@@ -56,7 +56,7 @@ struct Verdict {
   // The block's trains for which it does not count: they had a verdict already, or lie past the end
   // of the run. Only the catalog sets this.
   std::vector<BlockSpan> trimmed;
-  bool parity_is_copy = false;  // As in PieceInfo.
+  bool parity_is_copy = false;    // As in PieceInfo.
   std::uint32_t shed_frames = 0;  // Of a single train: those with FrameReason::shed.
 
   [[nodiscard]] bool saved() const { return outcome != Outcome::lost; }

@@ -347,7 +347,7 @@ void Delivery::offer(unsigned node, Part part, Outgoing& piece) {
       .out_of_step = out_of_step_,
       .block = block_,
       .parity_is_copy = makes_copies(settings_.shape),
- .shed_frames = shed_frames_};
+      .shed_frames = shed_frames_};
   context_.sender.offer(node, {info, max_piece_, piece.whole}, piece.bytes);
 }
 

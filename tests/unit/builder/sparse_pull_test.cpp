@@ -27,8 +27,9 @@ class SparsePull : public testing::TestWithParam<unsigned> {
     const ReadFrames all{.frames = frames};
     std::vector<EncodedFrames> parts = encoder.encode({&all, 1});
     sent = EncodedFragment(encoder.gather({}, parts));
-    incoming.emplace(IncomingFragment::Label{.shape = shape, .frames = shape.frames, .is_sparse = true},
-                     sent.summary_bytes(), sent.summary_crc(), sent.size());
+    incoming.emplace(
+        IncomingFragment::Label{.shape = shape, .frames = shape.frames, .is_sparse = true},
+        sent.summary_bytes(), sent.summary_crc(), sent.size());
   }
 
   Progress pull(std::uint32_t most) {
