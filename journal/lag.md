@@ -34,6 +34,16 @@ The rows "before" already have the change to old trains, below. The full hall, w
 
 **The second step was not expected.** The coordinator relieved sound nodes whose pieces had waited 60 ms longer than the others'. Some of the "slow storage machines" of the real runs may have been that.
 
+With Q = 0.8 s that still happened, since the lag is taken off but its scatter is not. So a third step widens the coordinator's margin by a part of its own lag. These are p99 in W and parkings, with 200 trains and a buffer of 9 W:
+
+| Part of the lag | Equal links, Q = 0.8 s, three seeds | Uneven links, Q = 0.4 s | All links vary, Q = 0.4 s | Two nodes at a third of their speed, Q = 0.4 s |
+|---|---|---|---|---|
+| None | 1.88 to 2.75; 18 to 98 | 3.95; 171 | 4.21; 148 | 3.06; 154 |
+| **Half** | 1.66 to 1.97; 0 to 17 | 3.46; 64 | 3.33; 80 | 3.17; 121 |
+| All | 1.66 to 1.97; 0 to 1 | 3.05; 41 | 2.97; 10 | 4.71; 99 |
+
+The figures for the full hall above are from before that step.
+
 | Also tried, with Q = 0.4 s | p50; p99 (W) | Why not |
 |---|---|---|
 | Widen the coordinator's margins by its own lag, in place of the second step | 2.15; 3.13 | Its links are idle, so it learns of the queues late |

@@ -175,9 +175,11 @@ bool StorageHealth::only_dips(unsigned node, const Means& recent) const {
 // Pieces also wait longer for a node that merely has more of them. So it must be slower too: the
 // more so the shorter the wait.
 bool StorageHealth::is_late(unsigned node, const Means& recent, const Means& lasting) const {
+  // Builders take the usual lag off their waits, but not its ups and downs.
+  const Duration scatter = host_.usual_lag() / 2;
   const auto exceeds = [&](const Means& means, double factor, Duration margin) {
     const std::optional<Duration> others = usual(means, node);
-    return others && means.contains(node) && means.at(node) > factor * *others + margin;
+    return others && means.contains(node) && means.at(node) > factor * *others + margin + scatter;
   };
   const double speed = relative_speed(node);
   const Duration takeover = config_.recovery.takeover;
