@@ -42,7 +42,7 @@ With Q = 0.8 s that still happened, since the lag is taken off but its scatter i
 | **Half** | 1.66 to 1.97; 0 to 17 | 3.46; 64 | 3.33; 80 | 3.17; 121 |
 | All | 1.66 to 1.97; 0 to 1 | 3.05; 41 | 2.97; 10 | 4.71; 99 |
 
-The figures for the full hall above are from before that step.
+The figures for the full hall above are from before that step. With it, at 80% load, Q = 0.8 s and through the loss of two storage nodes, a builder and the coordinator, the full hall saved all 300 trains: p50 1.36, p99 2.63 and the slowest 3.23 W. It took 1.07 attempts and 265 parkings, and was sealed after 3.2 W.
 
 | Also tried, with Q = 0.4 s | p50; p99 (W) | Why not |
 |---|---|---|
