@@ -11,6 +11,7 @@
 #include "processing/piece.h"
 #include "sim/hall.h"
 #include "sim/show.h"
+#include "sim/true_rows.h"
 
 namespace trainline::sim {
 namespace {
@@ -223,11 +224,13 @@ void Causes::look() {
   look_at_ = hall_.world.now() + kLookEvery;
   if (records_.empty()) {
     for (const NodeId node : hall_.config.nodes()) {
-      records_[node].process = hall_.machine(node).process;
+      if (detector_of(node) == 0) records_[node].process = hall_.machine(node).process;
     }
   }
   for (const NodeId node : records_ | std::views::keys) look_at(node);
-  for (const auto& [a, b] : hall_.network.cuts()) note_cut(a, b);
+  for (const auto& [a, b] : hall_.network.cuts()) {
+    if (detector_of(a) == 0 && detector_of(b) == 0) note_cut(a, b);
+  }
 }
 
 void Causes::begin() {
@@ -298,7 +301,7 @@ void Causes::check_status(NodeId builder) {
 }
 
 void Causes::on_verdict(const Run& run, const Verdict& verdict) {
-  for (const LedgerRow& row : rows_of(verdict, run.step())) {
+  for (const LedgerRow& row : true_rows(verdict, run.step())) {
     const ModuleSet missing = ModuleSet::first(run.settings.shape.modules) - row.present();
     check_reason(row.saved() ? "partial" : "lost", run, row.train, missing, row.reason);
     offered_.erase({run.id, row.train});

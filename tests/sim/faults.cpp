@@ -10,7 +10,7 @@ namespace {
 // A front-end's trouble may cost its own module.
 Fault at(NodeId node, Action heal) {
   Fault fault{std::move(heal)};
-  if (node.role == Role::frontend) fault.may_miss.insert(node.index);
+  if (node.role == Role::frontend && detector_of(node) == 0) fault.may_miss.insert(node.index);
   return fault;
 }
 
@@ -144,6 +144,12 @@ Fault damage_disk(Hall& hall, unsigned node) {
 Fault lose_drive(Hall& hall, unsigned node, unsigned drive) {
   hall.disks[node].lose_drive(drive);
   return {[&hall, node, drive] { hall.disks[node].replace_drive(drive); }};
+}
+
+void forget_constants(Hall& hall) {
+  for (const NodeId node : hall.config.nodes()) {
+    if (node.role == Role::frontend || node.role == Role::builder) power_off(hall, node).heal();
+  }
 }
 
 Fault on_all(Hall& hall, std::optional<Role> role, Fault (*fault)(Hall&, NodeId), Duration spread) {

@@ -22,12 +22,16 @@ namespace trainline::sim {
 
 struct Plan {
   Config config;
+  // Unless `block_trains` is above 1. Otherwise the hall works that out, as a real one does.
+  bool travels_singly = false;
   Network::Options network;
   Log::Options log;
   Duration job_time = 2ms;
   Duration byte_time{};
-  // Empty: frames are made to order, by the clock.
+  // Without a source, frames are made to order, by the clock.
   std::function<std::unique_ptr<Source>(Process& frontend)> source_for;
+  // Needed if the configuration has spares.
+  std::function<std::unique_ptr<Node>(Process&, const Config&, const std::string& host)> spare_for;
 };
 
 // 3 modules of 2 tiny frames, 3 builders, 3 storage nodes and 3 control nodes, on default timeouts.
@@ -36,6 +40,9 @@ Plan small_hall();
 inline constexpr NodeId kClient{Role::client, 0};
 // Where the program of one of the [[sources]] runs.
 constexpr NodeId program_node(unsigned source) { return {Role::client, source + 1}; }
+inline NodeId spare_node(const Config& config, unsigned spare) {
+  return program_node(config.sources.size() + spare);
+}
 
 // The production nodes and one client, on simulated machines, under the checker's eye.
 class Hall {
@@ -52,7 +59,7 @@ class Hall {
   Log log;
   std::deque<Disk> disks;
   std::deque<ControlDisk> control_disks;
-  std::deque<Module> modules;
+  std::deque<Module> modules;  // The main detector's.
   Checker checker;
 
   Machine& machine(NodeId node) { return machines_.at(node); }
@@ -95,7 +102,8 @@ class Hall {
   Causes causes_{*this};
   bool has_rested_ = false;
   std::map<NodeId, Machine> machines_;
-  std::deque<SharedConstants> constants_;
+  std::map<NodeId, Module> further_modules_;
+  std::map<NodeId, SharedConstants> constants_;
   std::deque<Process> processes_;
 };
 

@@ -37,7 +37,9 @@ void Network::add(Machine& machine) {
   machines_.push_back(&machine);
   routes_.resize(machines_.size());
   for (std::vector<Route>& row : routes_) row.resize(machines_.size());
-  by_role_[raw(machine.id.role)].push_back(&machine);
+  std::vector<Machine*>& of_role = by_role_[raw(machine.id.role)];
+  of_role.resize(std::max<std::size_t>(of_role.size(), machine.id.index + 1));
+  of_role[machine.id.index] = &machine;
 }
 
 Machine* Network::find(NodeId node) const {
@@ -239,7 +241,8 @@ void Network::pump(Socket& socket, Lane& lane) {
   } else {
     std::list<Packet> taken;
     taken.splice(taken.end(), lane.incoming, lane.incoming.begin());
-    const unsigned bytes = first.payload.empty() ? 64 : 2048;  // As with small frames.
+    // A real block's payload fills much of a turn.
+    const unsigned bytes = first.payload.empty() ? 64 : kBytesInATurn;
     deliver(socket, first);
     first.payload = first.landing = {};
     spare_packets_.splice(spare_packets_.begin(), taken);

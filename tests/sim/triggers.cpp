@@ -43,6 +43,7 @@ Plan draw_plan(Random& random, Story story, Travel travel) {
   plan.config.hall.trains_per_file = random.pick({8U, 256U});
   plan.network.encode = random.percent(10);
   if (travel == Travel::in_blocks) draw_blocks(random, plan.config);
+  plan.travels_singly = travel == Travel::in_blocks || detector.beat.period >= 20ms;
   return plan;
 }
 
@@ -86,7 +87,7 @@ class Triggers {
     Result result{.simulated = world_.now(), .faults = schedule_.count() + faults_};
     for (const auto& [key, train] : hall_.checker.trains()) {
       count_in(result.trains, train.verdict);
-      for (const LedgerRow& row : rows_of(train.verdict, detector_.beat.step)) {
+      for (const LedgerRow& row : train.rows) {
         rows_.emplace(TrainKey{key.run, row.train}, row);
         if (!world_.failed() && row.saved()) check_trigger({key.run, row.train}, row, train);
       }

@@ -75,12 +75,29 @@ void Roster::settle() {
 }
 
 unsigned Roster::count(Role role) const {
-  return std::ranges::count(members | std::views::keys, role, &NodeId::role);
+  return std::ranges::count_if(members | std::views::keys, [role](NodeId node) {
+    return node.role == role && detector_of(node) == 0;
+  });
 }
 
 Duty Roster::duty_of(NodeId node) const {
   const auto found = members.find(node);
   return found == members.end() ? Duty::gone : found->second.duty;
+}
+
+std::map<NodeId, std::string> Roster::stand_ins() const {
+  std::map<NodeId, std::string> all;
+  for (const auto& [node, member] : members) {
+    if (!member.spare.empty()) all[node] = member.spare;
+  }
+  return all;
+}
+
+std::optional<NodeId> Roster::frontend_on(const std::string& host) const {
+  for (const auto& [node, member] : members) {
+    if (node.role == Role::frontend && member.present_host() == host) return node;
+  }
+  return std::nullopt;
 }
 
 StorageSet Roster::storage() const {

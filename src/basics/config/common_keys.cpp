@@ -22,14 +22,15 @@ constexpr std::array kComparedElsewhere{"devices"sv,       "hosts"sv,        "ra
 constexpr std::array kOwn{"hall.data_dir"sv, "hall.secrets_dir"sv, "hall.id"sv, "hall.users"sv,
                           "detector.udp_host"sv};
 // Their folders may differ between machines.
-constexpr std::array kInputFiles{"file"sv, "gain_file"sv, "replay_file"sv, "plugin"sv};
+constexpr std::array kInputFiles{"file"sv, "gain_file"sv, "replay_file"sv, "plugin"sv,
+                                 "redirect"sv};
 
 // Equal for values that mean the same, such as 10 and 10.0.
 std::string text_of(std::string_view key, const toml::node& value) {
   if (const toml::table* table = value.as_table()) {
     std::string text;
     for (const auto& [name, it] : *table)
-      text += fmt::format("{}={},", name.str(), text_of(name, it));
+      if (name != "udp_host") text += fmt::format("{}={},", name.str(), text_of(name, it));
     return "{" + text + "}";
   }
   if (const toml::array* array = value.as_array()) {

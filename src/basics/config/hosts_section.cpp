@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -45,14 +46,38 @@ void read_hosts(Section& section, Config& config) {
     if (last.index < first.index) section.fail(key, "the lower number must come first");
     // Hosts may be listed for device servers before there are any devices.
     const bool serves_devices = last.role == Role::device_server;
-    const unsigned count = serves_devices ? config.hall.device_servers : config.count(last.role);
-    if (last.index >= count) {
-      section.fail(key, fmt::format("no such node: the hall has {} {} nodes, counted from 0", count,
-                                    role_name(last.role)));
+    const unsigned detector = detector_of(first);
+    const unsigned count =
+        serves_devices ? config.hall.device_servers : config.count(last.role, detector);
+    const unsigned lowest = within_hall({last.role, 0}, detector).index;
+    if (last.index >= lowest + count) {
+      section.fail(key, fmt::format("no such node: the hall has {} {} nodes, counted from {}",
+                                    count, role_name(last.role), lowest));
     }
     for (NodeId node = first; node.index <= last.index; ++node.index) {
       if (config.hosts.emplace(node, host).second) continue;
       section.fail(key, node_name(node) + " is given a host twice");
+    }
+  }
+}
+
+void read_spares(Section& section, const std::filesystem::path& folder, Config& config) {
+  SparesConfig& spares = config.spares;
+  spares.hosts = section.names("hosts");
+  if (const auto program = section.path("redirect")) spares.redirect = folder / *program;
+  section.refuse_unread();
+  for (const std::string& host : spares.hosts) {
+    if (!is_host_name(host) || is_loopback(host)) {
+      section.fail("hosts", fmt::format(R"("{}" is not another machine's name or address)", host));
+    }
+    if (std::ranges::count(spares.hosts, host) > 1)
+      section.fail("hosts", host + " is listed twice");
+  }
+  for (unsigned module = 0; !spares.hosts.empty() && module < config.count(Role::frontend);
+       ++module) {
+    const NodeId node = frontend_node(module);
+    if (is_loopback(address_of(config, node).host)) {
+      section.fail("hosts", node_name(node) + " needs a host in [hosts] for a spare to stand in");
     }
   }
 }

@@ -77,6 +77,12 @@ void reload_file(const Config& config, NodeId self,
                 next.hall.redundancy != config.hall.redundancy ||
                 next.detector.shape != config.detector.shape,
             "base_port, redundancy and the detector's shape change only while the hall is down");
+  const auto nodes_of = [](const FurtherDetector& it) {
+    return std::pair(it.detector.shape, it.builders);
+  };
+  refuse_if(
+      !std::ranges::equal(next.further, config.further, {}, nodes_of, nodes_of),
+      "further detectors, their shapes and their builders change only while the hall is down");
   refuse_if(spans_hosts(next) != spans_hosts(config),
             "a hall moves between one machine and several only while it is down");
 
@@ -102,11 +108,13 @@ void reload_file(const Config& config, NodeId self,
   const std::uint64_t in_use = board.roster.fingerprint();
   const std::uint64_t read_before = std::exchange(board.in_file, roster_of(next)).fingerprint();
   if (board.in_file.fingerprint() != read_before) {
+    const Roster before = board.roster;
     std::erase_if(board.roster.members,
                   [self](const auto& it) { return is_on_the_way(it.first, self); });
     for (const auto& member : board.in_file.members) {
       if (is_on_the_way(member.first, self)) board.roster.members.insert(member);
     }
+    if (before.stand_ins().contains(self)) board.roster.members[self] = before.members.at(self);
   }
   // Only builders use the geometry, and a run may have given them another since.
   // Control nodes need to know whether there is one.
@@ -129,7 +137,10 @@ void post_roster(const Config& config, const Roster& roster) {
   if (!config.roster_board) return;
   RosterBoard& board = *config.roster_board;
   const std::scoped_lock lock(board.mutex);
-  if (std::exchange(board.roster, roster).fingerprint() != roster.fingerprint()) ++board.revision;
+  const Roster before = std::exchange(board.roster, roster);
+  if (before.fingerprint() != roster.fingerprint() || before.stand_ins() != roster.stand_ins()) {
+    ++board.revision;
+  }
 }
 
 bool adopt_roster(Config& config) {
@@ -137,12 +148,12 @@ bool adopt_roster(Config& config) {
   RosterBoard& board = *config.roster_board;
   const std::scoped_lock lock(board.mutex);
   config.roster_revision = board.revision;
-  config.hall.builders = board.roster.count(Role::builder);
   config.hall.storage = board.roster.count(Role::storage);
   config.hall.control = board.roster.count(Role::control);
   config.hall.redundancy = board.roster.redundancy;
   config.hall.survive = board.roster.survive;
   config.hall.at_least = board.roster.at_least;
+  config.stand_ins = board.roster.stand_ins();
   config.hosts.clear();
   config.racks.clear();
   for (const auto& [node, member] : board.roster.members) {
@@ -150,10 +161,12 @@ bool adopt_roster(Config& config) {
     if (!member.rack.empty()) config.racks[node] = member.rack;
   }
   config.hall.device_servers = board.device_servers;
+  config.hall.users = board.users;
+  if (config.detector_number != 0) return true;
+  config.hall.builders = board.roster.count(Role::builder);
   config.devices = board.devices;
   config.geometry = board.geometry;
   config.sources = board.sources;
-  config.hall.users = board.users;
   return true;
 }
 

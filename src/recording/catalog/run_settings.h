@@ -50,7 +50,7 @@ struct RunSettings {
   Duration arrival_tolerance{};  // An offset that no header shows is unseen if it is within this.
   std::uint32_t audited_per_million = 0;  // Of all frames, which are kept whatever they hold.
   std::uint8_t tracks = 0;                // How many further sources it records (tracks.h).
-  std::optional<SourceSpec> source;       // Only a track has one.
+  std::optional<SourceSpec> source;       // Only a program's track has one.
   Unstated unstated;                      // As it began.
   bool notes_unstated = false;            // A run of 0.5.0 or earlier does not.
   // No block is longer, or crosses a multiple of this from the run's first train. It divides
@@ -60,6 +60,8 @@ struct RunSettings {
   // given.
   std::optional<ImageSeries> series;
   std::optional<Binning> integration;  // If each frame's I(q) is stored.
+  // Of a track: a train that lacks it is partial. Of a run: it has such a track (required.h).
+  bool required = false;
 
   // If so, only its verdicts have its trains' times, and `beat` is an estimate (trigger_time.h).
   [[nodiscard]] bool has_own_ids() const {
@@ -68,6 +70,8 @@ struct RunSettings {
   }
   // It waits for one series of images, whose first is its first train.
   [[nodiscard]] bool is_armed() const { return identified_by == IdentifiedBy::image_number; }
+  // Empty for a program's track, whose files name no module.
+  [[nodiscard]] std::string detector_in_names() const { return source ? "" : detector_name; }
   [[nodiscard]] bool has_blocks() const { return block_trains > 1; }
   // A *cell* is the trains from one such multiple to the next.
   [[nodiscard]] std::uint32_t cell_trains() const { return has_blocks() ? block_trains : 1; }

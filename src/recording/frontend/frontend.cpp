@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/overloaded.h"
+#include "catalog/tracks.h"
 #include "frontend/pull_answer.h"
 #include "protocol/train_spans.h"
 
@@ -98,7 +99,7 @@ void Frontend::describe(nlohmann::json& status) {
   if (overloaded())
     warnings.emplace_back("it cannot keep up with the beam, so trains are being shed");
   const auto is_unclaimed = [this](TrainKey train) { return buffer_.overlapping(train).empty(); };
-  std::size_t open_trains = buffer_.all().size() + buffer_.anteroom().size() + cutter_.uncut() +
+  std::size_t open_trains = buffer_.all().size() + cutter_.uncut() +
                             std::ranges::count_if(digitizer_.on_their_way(), is_unclaimed);
   for (const TrainKey block : buffer_.blocks()) open_trains += block.count - 1;
   status.update({{"ready", mirror_.is_ready()},
@@ -118,7 +119,8 @@ void Frontend::describe(nlohmann::json& status) {
                  {"sent_bytes", sent_bytes_},
                  {"source_cpu_s", digitizer_.source_cpu_seconds()}});
   status["source_keeps"] = config_.detector.keeps_trains_in_restart();
-  if (!mirror_.catalog().open_runs().empty()) status["unsaved_s"] = to_seconds(unsaved_for());
+  if (!mirror_.catalog().open_runs(config_.detector.shape.detector).empty())
+    status["unsaved_s"] = to_seconds(unsaved_for());
   for (const auto& [name, number] : digitizer_.source_figures().numbers) status[name] = number;
   if (const SeriesIntake* series = digitizer_.series()) {
     status["images_kept_out"] = series->images_kept_out();
@@ -241,7 +243,7 @@ void Frontend::on_readout(TrainKey train) {
 void Frontend::on_command(const Command& command) {
   recipes_.constants().on_command(command);
   if (const auto* decide = std::get_if<Decide>(&command)) {
-    if (is_track(decide->run)) return;
+    if (!is_of_detector(mirror_.catalog(), decide->run, config_.detector.shape.detector)) return;
     const TrainKey train = decide->verdict.train_key(decide->run);
     if (decide->verdict.saved()) dispatcher_.on_saved(train, decide->verdict);
     cutter_.forget_closed(train);
@@ -260,10 +262,7 @@ void Frontend::on_command(const Command& command) {
 void Frontend::forget_closed(CatalogChange change) {
   verdicts_.remove_closed(change);
   cutter_.forget_closed();
-  for (const TrainKey train : closed_among(buffer_.all().ordered(), mirror_.catalog(), change)) {
-    buffer_.forget(train);
-  }
-  for (const TrainKey train : buffer_.anteroom().closed(mirror_.catalog(), change)) {
+  for (const TrainKey train : closed_among(buffer_.all(), mirror_.catalog(), change)) {
     buffer_.forget(train);
   }
 }
@@ -274,10 +273,6 @@ void Frontend::fill(Report& report) {
     add_train(report.trains, train, fault.reason);
     if (fault.lost_packets != 0) report.frontend.lost_packets[train] = fault.lost_packets;
     report.frontend.details[train] = digitizer_.account_of(fault).detail;
-  }
-  for (const TrainSpan& span : buffer_.anteroom().spans()) {
-    report.trains.push_back(span);
-    if (span.dropped != Reason::none) report.frontend.details[span.first] = {};
   }
   const auto account_for = [&](TrainId first, TrainId last, const WhyGone& why) {
     report.trains.push_back({first, last, why.reason});

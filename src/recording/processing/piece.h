@@ -61,6 +61,9 @@ std::optional<std::size_t> unpadded_bytes(std::span<const std::byte> padded);
 // A source's piece, whose chunks are one train's arrays, as they are and in the source's order.
 Bytes piece_of_arrays(std::span<const std::span<const std::byte>> arrays);
 
+// The piece of a block, from those of its trains.
+Bytes join_pieces(std::span<const Bytes> trains);
+
 // The bytes that end a piece.
 Bytes encode_index(const PieceIndex& index);
 
@@ -68,6 +71,10 @@ Bytes encode_index(const PieceIndex& index);
 // `index` becomes the new piece's.
 Bytes cut_piece(const Bytes& piece, PieceIndex& index, std::span<const std::uint32_t> positions,
                 std::string_view annex = {});
+
+// A new piece with the frames of the train at this offset of a block, as if it had travelled
+// singly.
+Bytes piece_of_train(const Bytes& block, const PieceIndex& index, std::uint32_t offset);
 
 // Compresses and checksums one frame after another. A front-end uses module/module_encoder.h.
 class PieceWriter {

@@ -139,10 +139,10 @@ std::string LeaveTaking::what_frontend_has_left(const nlohmann::json& status) {
   if (!is_in_run) return {};
   const Duration unsaved = from_seconds(status.at("unsaved_s").get<double>());
   if (waited() < unsaved + kWatchInRun) return "it has trains that are not saved";
-  if (!config_.detector.keeps_trains_in_restart()) {
+  if (!config_.detector_numbered(detector_of(host_.self())).keeps_trains_in_restart()) {
     return end_.restarts ? "a run is open, and its detector's frames would be lost meanwhile" : "";
   }
-  const Duration buffer = config_.detector.buffer;
+  const Duration buffer = config_.detector_numbered(detector_of(host_.self())).buffer;
   if (unsaved <= buffer - std::min(kTimeToStart, buffer / 2)) return {};
   return fmt::format(
       "its trains take {:.1f} s to be saved, which leaves too little of detector.buffer_s to read "

@@ -8,7 +8,9 @@
 #include <utility>
 
 #include "catalog/damage.h"
+#include "catalog/ledger_copies.h"
 #include "catalog/ledger_row.h"
+#include "catalog/saved_trains.h"
 #include "storage/calibration.h"
 #include "storage/file_identity.h"
 
@@ -16,6 +18,7 @@ namespace trainline {
 namespace {
 
 constexpr Duration kSurveyAgainAfter = 5s;
+constexpr std::uint64_t kPassesInMemory = 4;
 constexpr std::uint64_t kStepBytes = 8 << 20;
 
 void seal_as_it_is(Shelf& shelf, FileKey file, const ShelfListing& listing) {
@@ -34,13 +37,12 @@ std::string why_out_of_reach(const PieceKey& key) {
 
 using Rows = std::vector<std::uint32_t>;
 
-// The places in their range of the trains that the verdict has saved.
-Rows saved_rows(const Run& run, const Verdict& verdict) {
+// The places in their range of the verdict's trains that have frames in the module's piece.
+Rows rows_with(const Run& run, const Verdict& verdict, unsigned module) {
   Rows rows;
-  for (const auto [first, trains] : verdict.alike()) {
-    if (!row_of(verdict, first, run.step()).saved()) continue;
-    const std::uint32_t row = row_of(run, verdict.train) + first;
-    for (std::uint32_t more = 0; more < trains; ++more) rows.push_back(row + more);
+  for (const PieceStretch& stretch : stretches_of(verdict, module, run.step())) {
+    const std::uint32_t row = row_of(run, stretch.first());
+    for (std::uint32_t more = 0; more < stretch.trains.count; ++more) rows.push_back(row + more);
   }
   return rows;
 }
@@ -98,7 +100,7 @@ void RangeRepair::on_listed() {
   share_ = share_of_constants(*run(), placement_, self);
   lacking_constants_ = ModuleSet{};
   supply_ = std::make_shared<ConstantsSupply>(context_.host, context_.config, context_.catalog,
-                                              context_.reader, range_.run);
+                                              context_.reader, context_.borrower, range_.run);
   for (const FileShare& file : share_ | std::views::values) {
     const PieceInfo& wanted = file.pieces.front();
     if (wanted.digest.size != 0 && holds(wanted)) continue;
@@ -139,6 +141,7 @@ void RangeRepair::look_for_confirmed_pieces() {
     confirmed.homes = former.homes;
     confirmed.takers = former.takers;
     confirmed.protection = former.protection;
+    confirmed.scattered = former.scattered;
   } else if (!placement_.holding.contains(self)) {
     return;
   }
@@ -156,7 +159,7 @@ void RangeRepair::get_ledger() {
     return plan_trains({{key, placement_.ledger}, run()->ledger_bytes(range_.index)});
   }
   context_.reader.copy(
-      key, placement_.ledger, placement_.nodes,
+      key, placement_.ledger, ledger_holders(*run(), placement_),
       [self = shared_from_this(), key](const std::optional<Piece>& ledger) {
         if (ledger) return self->plan_trains(*ledger);
         self->look_for({key, self->placement_.ledger}, [self] { self->confirm(); });
@@ -205,9 +208,12 @@ void RangeRepair::drop_hopeless_errands() {
       gone_.insert(verdict.key(range_, part));
       if (part.kind == Part::Kind::module) modules.insert(part.index);
     }
-    for (const std::uint32_t row : gone.empty() ? Rows{} : saved_rows(*run(), verdict)) {
-      hopeless_rows_.push_back(row);
-      lost[row] = modules;
+    for (const unsigned module : (gone.empty() ? ModuleSet{} : verdict.present()).members()) {
+      if (copies.contains(module_part(module))) continue;
+      for (const std::uint32_t row : rows_with(*run(), verdict, module)) {
+        hopeless_rows_.push_back(row);
+        if (modules.contains(module)) lost[row].insert(module);
+      }
     }
     errand.parts.erase(gone.begin(), gone.end());
   }
@@ -255,7 +261,7 @@ void RangeRepair::plan_trains(const Piece& ledger) {
       share_of_trains(context_.catalog, range_, placement_, ledger_, context_.host.self().index);
   if (placement_.is_freed()) take_over_leftovers();
   if (keeps_leftovers_) is_settled_ = false;  // No other node has them in its share, to keep.
-  if (!holds(ledger.info)) keep(ledger);
+  if (share_.contains(file_of(ledger.info.key)) && !holds(ledger.info)) keep(ledger);
 
   std::map<const Verdict*, std::vector<Part>> missing;
   for (const FileShare& file : share_ | std::views::values) {
@@ -396,7 +402,7 @@ void RangeRepair::resume() {
   if (!errands_.empty()) survey_returned_nodes();
   filling_ = false;  // A gathering may fail at once, and call back.
   const std::size_t most = context_.trains_at_once(range_);
-  const std::uint64_t room = context_.config.hall.storage_memory_bytes / 4;
+  const std::uint64_t room = context_.config.hall.storage_memory_bytes / kPassesInMemory;
   while (!errands_.empty() && gathering_ < most && storing_ < most * 8 && bytes_in_hand_ <= room) {
     const Errand errand = std::move(errands_.front());
     errands_.pop_front();
@@ -428,7 +434,14 @@ void RangeRepair::survey_returned_nodes() {
 void RangeRepair::gather(const Errand& errand) {
   ++gathering_;
   const Verdict& verdict = *errand.verdict;
-  const std::uint64_t bytes = errand.parts.size() * std::ranges::max(verdict.pieces).size;
+  std::uint64_t bytes = errand.parts.size() * std::ranges::max(verdict.pieces).size;
+  // What waits for a rebuild on another node takes no memory here, and arrives little by little.
+  // Should it all come at once, it has the memory that the beam would use.
+  const Copies copies = survey_->copies_of(verdict);
+  if (!context_.spare.beam_is_on() &&
+      std::ranges::none_of(errand.parts, [&](Part it) { return copies.contains(it); })) {
+    bytes /= kPassesInMemory;
+  }
   bytes_in_hand_ += bytes;
   context_.rebuilder.obtain(
       survey_, verdict, errand.parts,
@@ -516,9 +529,16 @@ void RangeRepair::seal(Shelf& shelf, FileKey file, const std::vector<PieceKey>& 
     for (const PieceInfo& piece : share_.at(file).pieces) shown.push_back(piece.key);
     std::ranges::set_difference(pieces, shown, std::back_inserter(contents->unlisted));
     std::ranges::sort(contents->unlisted);
+  } else if (is_visible(file)) {
+    shelf.set_visible(file, false);  // It was HDF5 under another placement.
   }
   shelf.seal(file, pieces, contents);
   if (contents && (!placement_.sealed || placement_.settled())) shelf.set_visible(file, true);
+}
+
+bool RangeRepair::is_visible(FileKey file) const {
+  const auto found = listing_.files.find(file);
+  return found != listing_.files.end() && found->second == ShelfListing::State::visible;
 }
 
 bool RangeRepair::is_open(FileKey file) const {

@@ -23,8 +23,10 @@ struct Trial {
   unsigned builders = 112;
   unsigned storage = 56;
   unsigned trains = 768;
+  unsigned trains_per_file = 256;
   double gbit_s = 2.2;
   bool bright = false;
+  bool dark = false;  // It is then sealed once its constants are, and computing those takes 1 s.
   double load = 0.8;  // Of all storage links together, before any fault. It sets the train rate.
   double buffer_w = 3;
   Links links = Links::equal;
@@ -35,7 +37,9 @@ struct Trial {
   unsigned lost_builders = 0;
   unsigned lost_control = 0;
   unsigned slowed_storage = 0;  // And these keep a third of their speed.
-  unsigned faults_at = 64;      // The train at whose trigger the faults begin.
+  // So often a second, a builder hears nothing from some storage node for a while, and parks.
+  double silences_hz = 0;
+  unsigned faults_at = 64;  // The train at whose trigger the faults begin.
 
   std::uint64_t seed = 1;
 };
@@ -45,9 +49,10 @@ struct Figures {
   double rate_hz = 0;
   std::uint64_t lost = 0;
   std::uint64_t partial = 0;
-  std::vector<double> saved_w;    // From trigger to verdict, for each saved train. Rising.
-  std::vector<double> storing_w;  // Likewise, from the last grant of a fragment.
-  double attempts = 0;            // For a train.
+  std::vector<double> saved_w;     // From trigger to verdict, for each saved train. Rising.
+  std::vector<double> entering_w;  // Likewise, until the last grant of a fragment,
+  std::vector<double> storing_w;   // and from then on.
+  double attempts = 0;             // For a train.
   std::uint64_t parkings = 0;
   // For each byte saved, what front-ends, builders and storage nodes have sent.
   double from_frontends = 0;
@@ -55,9 +60,10 @@ struct Figures {
   double from_storage = 0;
   // By storage node that is left: its part of what builders sent, over its part of the speed.
   std::vector<double> shares;
-  double sealed_w = 0;  // After the last verdict.
-  double files = 0;     // For a module and range.
-  std::string failure;  // A broken promise, or what never ended.
+  double sealed_w = 0;    // After the last verdict.
+  double gathered_w = 0;  // Likewise, until every module's files are HDF5.
+  double files = 0;       // For a module and range.
+  std::string failure;    // A broken promise, or what never ended.
 };
 
 Figures play(const Trial& trial, Trace trace);

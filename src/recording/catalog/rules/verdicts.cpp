@@ -8,6 +8,7 @@
 #include "catalog/ledger_row.h"
 #include "catalog/margin.h"
 #include "catalog/phase_sums.h"
+#include "catalog/required.h"
 #include "catalog/run_sums.h"
 #include "catalog/trigger_time.h"
 
@@ -41,13 +42,6 @@ bool has_a_sound_block(const Run& run, const Verdict& verdict) {
          std::ranges::all_of(block.gaps, is_sound);
 }
 
-void drop_results_of_older_tuning(const Run& run, Verdict& verdict) {
-  for (std::size_t offset = verdict.results.size(); offset-- > 0;) {
-    if (was_made_with(verdict.attempt, run.tuning_at(verdict.train + offset * run.step()))) return;
-    verdict.results[offset].reset();
-  }
-}
-
 // Trimming may leave only trains that every module lacks. Storage then owes it nothing.
 void drop_pieces_of_no_train(const Run& run, Verdict& verdict) {
   const auto is_saved = [&](BlockSpan it) {
@@ -76,15 +70,14 @@ bool Catalog::execute(Decide& command) {
   if (live.empty() || !run->is_in_tune(verdict)) return false;
   const TrainId first = verdict.train + live.front().offset * run->step();
   const TrainId last = verdict.train + (live.back().offset + live.back().count - 1) * run->step();
-  if (is_track(run->id) && last > find(main_of(run->id))->newest_decided) return false;
+  if (run->settings.source && last > find(main_of(run->id))->newest_decided) return false;
   if (!meets_floor(*this, *run, verdict)) return false;
-  drop_results_of_older_tuning(*run, verdict);
   drop_pieces_of_no_train(*run, verdict);
   if (verdict.block.count != 0) estimate_time(*run, verdict);  // Of trains that no module has.
   run->verdicts[first] = verdict;
   count(*run, verdict);
   run->newest_decided = std::max(run->newest_decided, last);
-  note_reached(last);
+  note_reached(last, run->settings.shape.detector);
   run->undecided = run->first_open(run->undecided, run->newest_decided)
                        .value_or(run->newest_decided + run->step());
   follow_verdict(*run, verdict);
@@ -92,6 +85,10 @@ bool Catalog::execute(Decide& command) {
     count(run->phases, waits, trains);
   }
   close_what_is_decided(*run, first);
+  if (run->settings.required) {
+    note_flaws(*run, verdict);
+    compare_with_required(state_.runs.at(main_of(run->id)), state_.runs);
+  }
   return true;
 }
 
