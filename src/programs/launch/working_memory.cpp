@@ -58,7 +58,7 @@ std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
     const std::size_t slot = FrameIntake::slot_bytes(shape);
     if (config.detector.source == DetectorConfig::Source::udp) {
       // Packets stay in the intake's memory. But after a pause they must leave it faster than
- // further ones come, which fresh pages do not allow.
+      // further ones come, which fresh pages do not allow.
       all.push_back({read * shape.frames, shape.frame_bytes(), shape.frame_bytes()});
     } else {
       all.push_back({read * shape.fragment_bytes() / slot, slot, slot});

@@ -658,7 +658,9 @@ void Digitizer::on_encoded(TrainKey train, EncodingQueue::Encoded encoded,
 
 void Digitizer::on_spoiled(TrainKey train) {
   if (!lacks(train)) return;
-  const ReadoutFault fault{Reason::overload, "sent packets that were overwritten before the front-end had time for them"};
+  const ReadoutFault fault{
+      Reason::overload,
+      "sent packets that were overwritten before the front-end had time for them"};
   warn(train.train, fault.cause);
   cutter_.add_gap(train, account_of(fault));
 }
