@@ -33,6 +33,7 @@ A placement names its *scattered* modules beside their homes. The second placeme
 The homes are chosen at once, because the verdicts leave the catalog when the range is sealed.
 
 The price is that a scattered module has no `.h5` file on storage when `run wait` returns. So modules are left scattered only if that spares the busiest link a quarter of `storage_memory_gb`, which is 0.5 GB by default.
+My first rule also wanted room for eight ranges on every node. The separate machines have 24 GB, so it would never have applied there. A node now needs twice the room for what it gathers.
 
 ## Lost nodes
 
@@ -45,6 +46,9 @@ With two of 24 nodes lost after 64 trains, about 72 trains are read, and the flo
 | With the builders' new timeouts, and with repair at full speed from the last verdict on, and not 2 s later | 7.1, 6.5 |
 | And two rebuilds on order for each helper | 6.3, 6.2 |
 | And the heirs of the lost modules rebuild nothing | 7.2, 7.2. Taken out: fewer helpers needed a fourth round |
+
+A train's lost parity is now made with its lost modules, and not by a second read. With all that, and two of 56 nodes lost after 100 of 330 trains, three seeds took 2.6, 2.8 and 3.6 W. Before, they took 2.3, 3.3 and 4.4.
+The gain is within the spread of the seeds.
 
 **That misses the aim by far.** A helper's read takes 1.4 W when all read at once, and the two heirs finish last. Only rebuilding while the range is still open could get near one W, and at 80% load there is time for one train in four.
 

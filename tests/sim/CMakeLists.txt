@@ -98,15 +98,15 @@ plant_bug(no_compare_and_swap recording/catalog/rules/verdicts.cpp
   "run->closed_in(verdict.train_key(run->id))"
   "{}"
   "has a second verdict")
-plant_bug(delete_before_add recording/storage/range_repair.cpp
+plant_bug(delete_before_add recording/storage/range_giving_up.cpp
   "extras_can_go_ = is_settled_ && is_promised"
   "extras_can_go_ = true"
   "no longer durable")
-plant_bug(withdraw_on_the_catalogs_word recording/storage/range_repair.cpp
+plant_bug(withdraw_on_the_catalogs_word recording/storage/range_giving_up.cpp
   "extras_can_go_ = is_settled_ && is_promised"
   "extras_can_go_ = is_settled_"
   "no longer durable")
-plant_bug(gaps_without_a_note recording/storage/range_repair.cpp
+plant_bug(gaps_without_a_note recording/storage/range_sealing.cpp
   "may_leave_gaps = is_loss_recorded()"
   "may_leave_gaps = true"
   "lacks a saved train")

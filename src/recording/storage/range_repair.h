@@ -35,6 +35,8 @@ enum class Departure : std::uint8_t {
 // been found in the archive, or the nodes that are to keep the range have promised to (handover.h).
 // That holds for the frames that it still has of a freed range too: if it is leaving, one of those
 // nodes takes them over. Pieces that the ledger does not list stay (retention.h).
+//
+// Its steps are in range_filling.cpp, range_sealing.cpp, range_giving_up.cpp and range_freeing.cpp.
 class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
  public:
   struct Context {
@@ -97,6 +99,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
     std::vector<Part> parts;
   };
 
+  static std::string why_out_of_reach(const PieceKey& key);
   void on_listed();
   [[nodiscard]] bool can_do_without_this_node() const;
   [[nodiscard]] bool is_moving_from_here() const;

@@ -378,22 +378,13 @@ Place Placer::place_on(RangeKey range, const Run& run, StorageSet nodes,
   place.takers = offers.takers();
   place.homes = choose_homes(run, range.index, offers);
   if (place.version == 1) place.ledger_copies = choose_ledger_copies(run, range.index, nodes);
-  if (!run.placement(range.index)->sealed && has_room_to_gather_later(run, range, nodes)) {
+  if (!run.placement(range.index)->sealed && (nodes & storages.full).empty()) {
     // A pass has so much under way at once, so less takes hardly longer than nothing.
-    place.scattered = modules_to_leave_scattered(run, place, config_.hall.storage_memory_bytes / 4);
+    place.scattered =
+        modules_to_leave_scattered(run, place, config_.hall.storage_memory_bytes / 4,
+                                   rooms_of(config_, view_, nodes & storages.working));
   }
   return place;
-}
-
-// Recording keeps room free for a range's first seal, but not for a move.
-bool Placer::has_room_to_gather_later(const Run& run, RangeKey range, StorageSet nodes) const {
-  const double module_bytes = expected_piece_footprint(keeper_.catalog(), run.settings, &run) *
-                              static_cast<double>(trains_in(run, range));
-  const unsigned share = run.settings.shape.modules / nodes.size() + 1;
-  return (nodes & view_.full_storage()).empty() &&
-         std::ranges::all_of(
-             rooms_of(config_, view_, nodes & view_.working_storage()),
-             [&](const auto& room) { return room.second > kMostMoving * share * module_bytes; });
 }
 
 // The constants in use lack them if an earlier release placed them, or room or nodes were short.

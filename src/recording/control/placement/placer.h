@@ -86,8 +86,6 @@ class Placer {
   [[nodiscard]] Offers offers_of(const Run& run, StorageSet nodes, const Storages& storages) const;
   [[nodiscard]] Place place_on(RangeKey range, const Run& run, StorageSet nodes,
                                const Storages& storages) const;
-  [[nodiscard]] bool has_room_to_gather_later(const Run& run, RangeKey range,
-                                              StorageSet nodes) const;
   [[nodiscard]] static std::optional<Place> gather_scattered(RangeKey range,
                                                              const Placement& placement,
                                                              const Storages& storages);

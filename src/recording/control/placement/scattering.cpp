@@ -9,9 +9,17 @@
 namespace trainline {
 namespace {
 
-// What sealing under this placement puts on the busiest link, in either direction.
-std::uint64_t bytes_on_busiest_link(const Run& run, const Placement& placement,
-                                    const std::vector<const Verdict*>& verdicts) {
+// Recording keeps room free for a range's first seal, but not for a move.
+constexpr double kRoomForALaterMove = 0.5;
+
+// The bytes that sealing moves.
+struct SealingTraffic {
+  std::array<std::uint64_t, StorageSet::kCapacity> in{};  // By node.
+  std::uint64_t on_busiest_link = 0;                      // In either direction.
+};
+
+SealingTraffic traffic_under(const Run& run, const Placement& placement,
+                             const std::vector<const Verdict*>& verdicts) {
   std::array<std::uint64_t, StorageSet::kCapacity> in{};
   std::array<std::uint64_t, StorageSet::kCapacity> out{};
   std::uint64_t read_to_rebuild = 0;  // All nodes take turns at that.
@@ -33,13 +41,14 @@ std::uint64_t bytes_on_busiest_link(const Run& run, const Placement& placement,
     }
     if (is_rebuilt) read_to_rebuild += stored_bytes(*verdict);
   }
-  return std::max(std::ranges::max(in), std::ranges::max(out)) +
-         read_to_rebuild / placement.nodes.size();
+  return {in, std::max(std::ranges::max(in), std::ranges::max(out)) +
+                  read_to_rebuild / placement.nodes.size()};
 }
 
 }  // namespace
 
-ModuleSet modules_to_leave_scattered(const Run& run, const Place& place, std::uint64_t most_bytes) {
+ModuleSet modules_to_leave_scattered(const Run& run, const Place& place, std::uint64_t most_bytes,
+                                     const std::map<unsigned, double>& rooms) {
   ModuleSet strayed;
   std::vector<const Verdict*> with_strays;
   std::uint64_t their_bytes = 0;
@@ -66,11 +75,17 @@ ModuleSet modules_to_leave_scattered(const Run& run, const Place& place, std::ui
                   .homes = place.homes,
                   .takers = place.takers,
                   .protection = place.protection};
-  const std::uint64_t if_gathered = bytes_on_busiest_link(run, trial, with_strays);
-  if (if_gathered <= most_bytes) return {};
+  const SealingTraffic if_gathered = traffic_under(run, trial, with_strays);
+  const auto lacks_room = [&](unsigned node) {
+    const double room = rooms.contains(node) ? rooms.at(node) : 0;
+    return static_cast<double>(if_gathered.in[node]) > kRoomForALaterMove * room;
+  };
+  if (if_gathered.on_busiest_link <= most_bytes ||
+      std::ranges::any_of(place.nodes.members(), lacks_room))
+    return {};
   trial.scattered = strayed;
-  const std::uint64_t if_left = bytes_on_busiest_link(run, trial, with_strays);
-  return if_gathered > if_left + most_bytes ? strayed : ModuleSet{};
+  const SealingTraffic if_left = traffic_under(run, trial, with_strays);
+  return if_gathered.on_busiest_link > if_left.on_busiest_link + most_bytes ? strayed : ModuleSet{};
 }
 
 }  // namespace trainline
