@@ -17,7 +17,8 @@ namespace {
 
 constexpr int kLeastMtu = jungfrau::kPacketBytes + 28;  // With the headers of UDP and IP.
 
-// Of the interfaces that have this address, the one with the largest MTU. Empty if there is none.
+}  // namespace
+
 std::pair<std::string, int> interface_of(in_addr address) {
   ifaddrs* first = nullptr;
   if (::getifaddrs(&first) != 0) throw std::system_error(errno, std::generic_category());
@@ -39,8 +40,6 @@ std::pair<std::string, int> interface_of(in_addr address) {
   }
   return best;
 }
-
-}  // namespace
 
 std::optional<UdpFlaw> check_socket_buffer(std::size_t granted, std::size_t needed) {
   if (granted >= needed) return std::nullopt;

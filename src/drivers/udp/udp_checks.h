@@ -1,5 +1,7 @@
 #pragma once
 
+#include <netinet/in.h>
+
 #include <optional>
 #include <string>
 #include <vector>
@@ -18,5 +20,9 @@ std::optional<UdpFlaw> check_socket_buffer(std::size_t granted, std::size_t need
 
 // What on this machine would make the module's front-end lose packets.
 std::vector<UdpFlaw> check_udp(const Config& config, unsigned module);
+
+// Of the interfaces that have this address, the one with the largest MTU, and that. Empty if there
+// is none.
+std::pair<std::string, int> interface_of(in_addr address);
 
 }  // namespace trainline

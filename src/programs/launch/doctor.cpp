@@ -26,6 +26,7 @@
 #include "launch/protection_checks.h"
 #include "launch/roles.h"
 #include "launch/secrets.h"
+#include "launch/sizing.h"
 #include "net/another_release.h"
 #include "net/tcp_info.h"
 #include "security/credentials.h"
@@ -55,7 +56,8 @@ class Doctor {
                                       {"running nodes", &Doctor::running_nodes},
                                       {"sockets", &Doctor::sockets},
                                       {"packets", &Doctor::packets},
-                                      {"clock", &Doctor::clock},
+                                      {"link", &Doctor::link},
+{"clock", &Doctor::clock},
                                       {"redundancy", &Doctor::redundancy},
                                       {"disks", &Doctor::disks},
                                       {"disk room", &Doctor::disk_room},
@@ -216,6 +218,23 @@ class Doctor {
     return "the socket buffers and the MTU suit the detector's bursts";
   }
 
+  std::string link() {
+    std::string text = "no train crosses a link of this machine whose speed is known";
+    for (const auto& [host, needs] : needs_of_machines(config_, kMeasuredShrink)) {
+      const auto speed = is_local(host) && spans_machines() ? link_speed_of(host) : std::nullopt;
+      if (!speed) continue;
+      // Packets for no address of their own are taken to come over the same link.
+      const double packets = config_.detector.udp.host.empty() ? needs.from_detector : 0;
+      const auto load = [&](const Traffic& it) { return std::max(it.in + packets, it.out) / *speed; };
+      text = fmt::format("measured frames would take {:.0f}% of its {:g} Gbit/s", 100 * load(needs.healthy), *speed * 8 / kGiga);
+      if (needs.after_loss) text += fmt::format(", and {:.0f}% {}", 100 * load(*needs.after_loss), after_the_loss());
+      if (std::max(load(needs.healthy), load(needs.after_loss.value_or(Traffic{}))) > 1) {
+        note(warning, text, "Add machines, or use faster links. `trainline size` works out the load.");
+      }
+    }
+    return text;
+  }
+
   std::string clock() {
     if (!spans_machines()) return "all nodes share this machine's clock";
     constexpr const char* kFix = "Run chrony or systemd-timesyncd on every host, from one source.";
@@ -337,7 +356,9 @@ class Doctor {
     if (text.empty()) return {};
     text +=
         fmt::format("beam that does not compress needs {:.0f} MB/s", stored_bytes_per_s() / 1e6);
-    if (all.bytes_per_s < stored_bytes_per_s() || all.sync > kSlowSync) {
+    const double most = stored_bytes_per_s(/*after_loss=*/true);
+    if (most > stored_bytes_per_s()) text += fmt::format(", and {:.0f} {}", most / 1e6, after_the_loss());
+    if (all.bytes_per_s < std::max(stored_bytes_per_s(), most) || all.sync > kSlowSync) {
       note(warning, text,
            fmt::format("Put {} on an SSD, or add storage nodes on other machines.", store_key()));
     }
@@ -346,19 +367,9 @@ class Doctor {
 
   std::string memory() {
     const auto has = static_cast<double>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
-    // Beside its buffer, a front-end has its dark offsets and the fragment that it is encoding.
-    // With UDP, its intake process keeps as much again.
-    double buffers = 0;
-    for (const NodeId node : local_) {
-      if (node.role != Role::frontend) continue;
-      const DetectorConfig& detector = config_.detector_numbered(detector_of(node));
-      const bool has_intake = detector.source == DetectorConfig::Source::udp;
-      const std::size_t fragments = detector.room() + 2 + (has_intake ? detector.slots() + 2 : 0);
-      buffers += static_cast<double>(fragments * detector.shape.fragment_bytes());
-    }
-    const double most =
-        buffers + static_cast<double>(count(Role::builder) * config_.hall.builder_memory_bytes +
-                                      count(Role::storage) * config_.hall.storage_memory_bytes);
+    const MachineNeeds needs = memory_of(config_, local_);
+    const double buffers = needs.buffer_bytes;
+    const double most = needs.most_bytes;
     std::string text = fmt::format(
         "{:.1f} GB installed; front-ends hold {:.1f} GB, and in a stall the nodes may "
         "take {:.1f} GB in all",
@@ -407,10 +418,21 @@ class Doctor {
     return config_.hall.disks.empty() || count(Role::storage) == 0 ? "hall.data_dir" : "hall.disks";
   }
 
-  [[nodiscard]] double stored_bytes_per_s() const {
-    return static_cast<double>(config_.detector.shape.train_bytes() * count(Role::storage)) *
-           (1 + parity_share(config_)) / config_.hall.storage /
-           to_seconds(config_.detector.beat.period);
+  // By this machine's storage nodes, of beam that does not compress.
+  [[nodiscard]] double stored_bytes_per_s(bool after_loss = false) const {
+    double sum = 0;
+    for (const auto& [host, needs] : needs_of_machines(config_, 1)) {
+      if (is_local(host)) sum += (after_loss ? needs.after_loss.value_or(needs.healthy) : needs.healthy).disk;
+    }
+    return sum;
+  }
+
+  [[nodiscard]] bool is_local(const std::string& host) const {
+    return std::ranges::any_of(local_, [&](NodeId it) { return address_of(config_, it).host == host; });
+  }
+
+  [[nodiscard]] std::string after_the_loss() const {
+    return "after the loss of " + roster_of(config_).protection.aim.text();
   }
 
   const Config& config_;

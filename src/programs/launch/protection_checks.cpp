@@ -10,12 +10,12 @@
 
 namespace trainline {
 
-double parity_share(const Config& config) {
+double parity_share(const Config& config, StorageSet nodes) {
   const RunSettings run{.shape = config.detector.shape,
                         .storage = config.hall.storage,
                         .redundancy = config.hall.redundancy,
                         .protection = roster_of(config).protection};
-  const Layout layout = lay_out(run, StorageSet::first(run.storage), TrainId{});
+  const Layout layout = lay_out(run, nodes, TrainId{});
   return static_cast<double>(layout.parity.size()) / run.shape.modules;
 }
 
@@ -25,7 +25,7 @@ std::string protection_text(const Config& config) {
       "A train is saved only if it can spare {} {}{}. Parity adds {:.0f}% to the storage links' "
       "load and to the disks'.",
       protection.floor.any, domain_name(protection.floor.of), protection.floor.any == 1 ? "" : "s",
-      100 * parity_share(config));
+      100 * parity_share(config, StorageSet::first(config.hall.storage)));
 }
 
 // They are judged as if they were storage nodes with a piece each, of which most are needed.

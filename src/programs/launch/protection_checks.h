@@ -8,8 +8,8 @@
 // What `doctor` makes of hall.survive and hall.at_least, or of their defaults.
 namespace trainline {
 
-// The bytes of parity for each byte of frames, while all storage nodes work.
-double parity_share(const Config& config);
+// The bytes of parity for each byte of frames, while these storage nodes work.
+double parity_share(const Config& config, StorageSet nodes);
 // Two sentences: the floor, and what the aim costs.
 std::string protection_text(const Config& config);
 // Nothing if a majority of the control nodes outlasts the loss that runs are to survive.
