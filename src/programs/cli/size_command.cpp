@@ -46,13 +46,15 @@ Exit size_hall(const Invocation& invocation, double shrink) {
   for (const auto& [host, needs] : machines) {
     has_loss = has_loss || needs.after_loss;
     fmt::print(kRow, host, fmt::format("{:.2f}", needs.from_detector * kInGbit),
-               both_figures(needs, &Traffic::in, kInGbit), both_figures(needs, &Traffic::out, kInGbit),
+               both_figures(needs, &Traffic::in, kInGbit),
+               both_figures(needs, &Traffic::out, kInGbit),
                both_figures(needs, &Traffic::disk, kInGb),
                fmt::format("{:.2f}", needs.healthy.disk * 3600 / 1e12),
                fmt::format("{:.1f}", needs.most_bytes * kInGb));
   }
   fmt::print("Frames shrink {:g} to 1.", shrink);
-  if (has_loss) fmt::print(" In brackets: after the loss of {}.", roster_of(config).protection.aim.text());
+  if (has_loss)
+    fmt::print(" In brackets: after the loss of {}.", roster_of(config).protection.aim.text());
   fmt::print("\n");
   return Exit::done;
 }
@@ -62,7 +64,8 @@ const Registration kSize([](Commands& commands) {
   commands
       .add("size", "Work out the links, disks and memory that each machine needs",
            [shrink](const Invocation& invocation) { return size_hall(invocation, *shrink); })
-      .add_option("--shrink", *shrink, "How far frames compress (default 1.27, as measured ones do)")
+      .add_option("--shrink", *shrink,
+                  "How far frames compress (default 1.27, as measured ones do)")
       ->check(CLI::Range(1.0, 1e6));
 });
 

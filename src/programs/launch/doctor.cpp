@@ -57,7 +57,7 @@ class Doctor {
                                       {"sockets", &Doctor::sockets},
                                       {"packets", &Doctor::packets},
                                       {"link", &Doctor::link},
-{"clock", &Doctor::clock},
+                                      {"clock", &Doctor::clock},
                                       {"redundancy", &Doctor::redundancy},
                                       {"disks", &Doctor::disks},
                                       {"disk room", &Doctor::disk_room},
@@ -225,11 +225,16 @@ class Doctor {
       if (!speed) continue;
       // Packets for no address of their own are taken to come over the same link.
       const double packets = config_.detector.udp.host.empty() ? needs.from_detector : 0;
-      const auto load = [&](const Traffic& it) { return std::max(it.in + packets, it.out) / *speed; };
-      text = fmt::format("measured frames would take {:.0f}% of its {:g} Gbit/s", 100 * load(needs.healthy), *speed * 8 / kGiga);
-      if (needs.after_loss) text += fmt::format(", and {:.0f}% {}", 100 * load(*needs.after_loss), after_the_loss());
+      const auto load = [&](const Traffic& it) {
+        return std::max(it.in + packets, it.out) / *speed;
+      };
+      text = fmt::format("measured frames would take {:.0f}% of its {:g} Gbit/s",
+                         100 * load(needs.healthy), *speed * 8 / kGiga);
+      if (needs.after_loss)
+        text += fmt::format(", and {:.0f}% {}", 100 * load(*needs.after_loss), after_the_loss());
       if (std::max(load(needs.healthy), load(needs.after_loss.value_or(Traffic{}))) > 1) {
-        note(warning, text, "Add machines, or use faster links. `trainline size` works out the load.");
+        note(warning, text,
+             "Add machines, or use faster links. `trainline size` works out the load.");
       }
     }
     return text;
@@ -357,7 +362,8 @@ class Doctor {
     text +=
         fmt::format("beam that does not compress needs {:.0f} MB/s", stored_bytes_per_s() / 1e6);
     const double most = stored_bytes_per_s(/*after_loss=*/true);
-    if (most > stored_bytes_per_s()) text += fmt::format(", and {:.0f} {}", most / 1e6, after_the_loss());
+    if (most > stored_bytes_per_s())
+      text += fmt::format(", and {:.0f} {}", most / 1e6, after_the_loss());
     if (all.bytes_per_s < std::max(stored_bytes_per_s(), most) || all.sync > kSlowSync) {
       note(warning, text,
            fmt::format("Put {} on an SSD, or add storage nodes on other machines.", store_key()));
@@ -422,13 +428,15 @@ class Doctor {
   [[nodiscard]] double stored_bytes_per_s(bool after_loss = false) const {
     double sum = 0;
     for (const auto& [host, needs] : needs_of_machines(config_, 1)) {
-      if (is_local(host)) sum += (after_loss ? needs.after_loss.value_or(needs.healthy) : needs.healthy).disk;
+      if (is_local(host))
+        sum += (after_loss ? needs.after_loss.value_or(needs.healthy) : needs.healthy).disk;
     }
     return sum;
   }
 
   [[nodiscard]] bool is_local(const std::string& host) const {
-    return std::ranges::any_of(local_, [&](NodeId it) { return address_of(config_, it).host == host; });
+    return std::ranges::any_of(local_,
+                               [&](NodeId it) { return address_of(config_, it).host == host; });
   }
 
   [[nodiscard]] std::string after_the_loss() const {

@@ -68,7 +68,9 @@ std::optional<StorageSet> worst_loss_for(const Config& config, const std::string
   const StorageSet all = StorageSet::first(config.hall.storage);
   std::vector<StorageSet> domains = protection.domains(protection.aim.of, all);
   std::ranges::sort(domains, std::greater{}, [&](StorageSet domain) {
-    const auto is_here = [&](unsigned it) { return address_of(config, storage_node(it)).host == host; };
+    const auto is_here = [&](unsigned it) {
+      return address_of(config, storage_node(it)).host == host;
+    };
     return std::pair(std::ranges::none_of(domain.members(), is_here), domain.size());
   });
   domains.resize(protection.aim.any);

@@ -27,7 +27,9 @@ def test_a_storage_machine_carries_what_was_worked_out_before_and_after_a_loss(r
         hall.record("--processing", "raw", seconds=3).wait()
         needs = sizes[rig.network.addresses[HOST]][state]
         measured = [(after - it) / 3 for after, it in zip(carried(hall), before, strict=True)]
-        assert measured == pytest.approx([needs["in_bytes_per_s"], needs["disk_bytes_per_s"]], rel=0.25)
+        assert measured == pytest.approx(
+            [needs["in_bytes_per_s"], needs["disk_bytes_per_s"]], rel=0.25
+        )
         if state == "healthy":
             hall.cli("run", "delete", hall.recordings[-1].run, "--yes").ok()
             faults.kill(hall, "storage-3")
