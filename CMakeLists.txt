@@ -15,6 +15,7 @@ option(TRAINLINE_TESTS "Build the tests and benchmarks" ON)
 
 include(cmake/Dependencies.cmake)
 include(cmake/Component.cmake)
+include(cmake/Groups.cmake)
 
 trainline_add_folders(upgrade)
 foreach(layer IN ITEMS basics recording drivers devices clients programs)
@@ -34,4 +35,7 @@ if(TRAINLINE_TESTS)
   add_dependencies(system_test_programs trainline trainline_python awkward fickle unruly heater
                    radial_profile test_pattern peer_node)
   add_dependencies(unit_tests test_device_sim)
+endif()
+if(TRAINLINE_GROUPS)
+  trainline_group_sources(${PROJECT_SOURCE_DIR})
 endif()

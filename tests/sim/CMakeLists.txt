@@ -76,7 +76,8 @@ add_test(NAME Simulate.Catches.NothingIfBlocksOverlap
 function(plant_bug name source right wrong symptom)
   plant(${name} ${source} "${right}" "${wrong}")
   add_test(NAME Simulate.Catches.${name}
-           COMMAND planted_${name} --seeds 1..20000 --most-failures 1 --symptom ${symptom} ${ARGN})
+           COMMAND planted_${name} --seeds 1..20000 --jobs 4 --most-failures 1 --symptom ${symptom}
+                   ${ARGN})
   set_tests_properties(Simulate.Catches.${name} PROPERTIES
                        PASS_REGULAR_EXPRESSION "FAILED: [^\n]*${symptom}")
 endfunction()

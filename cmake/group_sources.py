@@ -1,0 +1,75 @@
+"""group_sources.py FILE...: prints groups of files that compile as one, a group to a line.
+
+Two files stay apart if one uses a name that the other's anonymous namespace defines, or if they
+use different namespaces.
+"""
+
+import re
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+MOST_FILES = 12
+MOST_BYTES = 120_000
+ANONYMOUS = re.compile(r"^namespace \{\n(.*?)^\}  // namespace$", re.DOTALL | re.MULTILINE)
+TYPE = re.compile(r"(?:struct|class|enum class|enum|concept|union|using) (\w+)(?![\w:])")
+VALUE = re.compile(r"(\w+)(?:\[\w*\])? ?[(={;]")
+NOT_A_DEFINITION = (" ", "}", "/", "#", "TEST", "INSTANTIATE", "template", "static_assert", "using ")
+
+
+@dataclass
+class Group:
+    files: list[str]
+    size: int
+    defined: set[str]
+    used: set[str]
+    namespaces: set[str]
+
+    def takes(self, other: "Group") -> bool:
+        return (
+            len(self.files) < MOST_FILES
+            and self.size + other.size <= MOST_BYTES
+            and self.namespaces == other.namespaces
+            and self.defined.isdisjoint(other.used)
+        )
+
+
+def name_defined_in(line: str) -> str | None:
+    if found := TYPE.match(line):
+        return found[1]
+    if line.startswith(NOT_A_DEFINITION):
+        return None
+    line = re.sub(r"\[\[.*?\]\]", "", line)
+    while (plainer := re.sub(r"<[^<>]*>", "", line)) != line:
+        line = plainer
+    found = VALUE.search(line)
+    return found[1] if found else None
+
+
+def read(file: str) -> Group:
+    text = Path(file).read_text(encoding="utf-8")
+    lines = "".join(ANONYMOUS.findall(text)).splitlines()
+    code = re.sub(r'"(?:\\.|[^"\\\n])*"|//.*', "", text)
+    return Group(
+        [file],
+        len(text),
+        set(filter(None, map(name_defined_in, lines))),
+        set(re.findall(r"(?<![.>\w])\w+", code)),
+        set(re.findall(r"^using namespace ([\w:]+)", code, re.MULTILINE)),
+    )
+
+
+def main() -> None:
+    groups: list[Group] = []
+    for one in map(read, sys.argv[1:]):
+        if group := next((it for it in groups if it.takes(one)), None):
+            group.files += one.files
+            group.size += one.size
+            group.defined |= one.defined
+        else:
+            groups.append(one)
+    for group in groups:
+        print("|".join(group.files))
+
+
+main()
