@@ -17,7 +17,7 @@ function(trainline_group_sources folder)
     if(count LESS 2)
       continue()
     endif()
-    execute_process(COMMAND python3 ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/group_sources.py ${sources}
+    execute_process(COMMAND /usr/bin/python3 ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/group_sources.py ${sources}
                     OUTPUT_VARIABLE groups COMMAND_ERROR_IS_FATAL ANY)
     string(REGEX MATCHALL "[^\n]*[|][^\n]*" groups "${groups}")
     foreach(group IN LISTS groups)

@@ -61,7 +61,7 @@ def read(file: str) -> Group:
 
 def main() -> None:
     groups: list[Group] = []
-    for one in map(read, sys.argv[1:]):
+    for one in (read(it) for it in sys.argv[1:] if Path(it).exists()):  # The build makes the others.
         if group := next((it for it in groups if it.takes(one)), None):
             group.files += one.files
             group.size += one.size

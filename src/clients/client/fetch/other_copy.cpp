@@ -17,14 +17,14 @@ namespace trainline {
 namespace {
 
 namespace fs = std::filesystem;
-using Shortfall = std::optional<std::string>;
+using WhyNoCopy = std::optional<std::string>;
 
 constexpr Duration kLongestLook = 5s;
 constexpr Duration kLongestReading = 60s;
 
 enum class Depth : std::uint8_t { sizes, every_byte };
 
-Shortfall find_lack_in(const Manifest& manifest, const Run& run) {
+WhyNoCopy find_lack_in(const Manifest& manifest, const Run& run) {
   if (manifest.selection != Manifest::Selection{ModuleSet::first(run.settings.shape.modules)}) {
     return "that folder now has only a choice of its trains or modules, or has them as photons";
   }
@@ -43,12 +43,12 @@ Shortfall find_lack_in(const Manifest& manifest, const Run& run) {
   return std::nullopt;
 }
 
-Shortfall find_lack(const Run& run, const Export& copy, Depth depth) try {
+WhyNoCopy find_lack(const Run& run, const Export& copy, Depth depth) try {
   const fs::path folder = copy.folder;
   const std::optional<Manifest> manifest = read_manifest(folder, run.id);
   if (!manifest || manifest->uid != run.uid) return "this machine does not find it there";
   if (copy.archive != ArchiveId{}) identify_archive(folder.parent_path(), manifest->hall);
-  if (Shortfall lack = find_lack_in(*manifest, run)) return lack;
+  if (WhyNoCopy lack = find_lack_in(*manifest, run)) return lack;
   for (const auto& [id, batch] : manifest->batches) {
     for (const FileSum& sum : batch.files.value_or(std::vector<FileSum>{})) {
       const std::optional<FileStamp> stamp = stamp_of(folder / sum.name);
@@ -64,7 +64,7 @@ Shortfall find_lack(const Run& run, const Export& copy, Depth depth) try {
   return fmt::format("this machine cannot look there ({})", error.what());
 }
 
-Shortfall find_lack_in_time(const Run& run, const Export& copy, Depth depth) {
+WhyNoCopy find_lack_in_time(const Run& run, const Export& copy, Depth depth) {
   std::packaged_task look(find_lack);
   auto lack = look.get_future();
   std::thread(std::move(look), run, copy, depth).detach();
@@ -76,8 +76,8 @@ Shortfall find_lack_in_time(const Run& run, const Export& copy, Depth depth) {
       to_seconds(patience), copy.folder);
 }
 
-Shortfall find_lack_with_tracks(const Run& run, std::span<const Run> tracks, const Export& copy) {
-  Shortfall lack = find_lack_in_time(run, copy, Depth::sizes);
+WhyNoCopy find_lack_with_tracks(const Run& run, std::span<const Run> tracks, const Export& copy) {
+  WhyNoCopy lack = find_lack_in_time(run, copy, Depth::sizes);
   if (!lack) lack = find_lack_in_time(run, copy, Depth::every_byte);
   for (const Run& track : tracks) {
     if (lack) break;
@@ -99,7 +99,7 @@ OtherCopy find_other_copy(const Run& run, std::span<const Run> tracks,
   std::set<std::string> seen;
   for (const Export& copy : run.exports | std::views::reverse) {
     if (copy.state != Export::State::complete || !seen.insert(copy.folder).second) continue;
-    const Shortfall lack = find_lack_with_tracks(run, tracks, copy);
+    const WhyNoCopy lack = find_lack_with_tracks(run, tracks, copy);
     if (!lack) return proved(copy);
     doubts.push_back(fmt::format("to {}, but {}", copy.folder, *lack));
   }
