@@ -1,7 +1,7 @@
 """group_sources.py FILE...: prints groups of files that compile as one, a group to a line.
 
-Two files stay apart if one uses a name that the other's anonymous namespace defines, or if they
-use different namespaces.
+Two files stay apart if one uses a name that the other has made its own, or if they use different
+namespaces.
 """
 
 import re
@@ -14,7 +14,17 @@ MOST_BYTES = 120_000
 ANONYMOUS = re.compile(r"^namespace \{\n(.*?)^\}  // namespace$", re.DOTALL | re.MULTILINE)
 TYPE = re.compile(r"(?:struct|class|enum class|enum|concept|union|using) (\w+)(?![\w:])")
 VALUE = re.compile(r"(\w+)(?:\[\w*\])? ?[(={;]")
-NOT_A_DEFINITION = (" ", "}", "/", "#", "TEST", "INSTANTIATE", "template", "static_assert", "using ")
+NOT_A_DEFINITION = (
+    " ",
+    "}",
+    "/",
+    "#",
+    "TEST",
+    "INSTANTIATE",
+    "template",
+    "static_assert",
+    "using ",
+)
 
 
 @dataclass
@@ -24,6 +34,7 @@ class Group:
     defined: set[str]
     used: set[str]
     namespaces: set[str]
+    borrowed: dict[str, str]  # What each name of a using-declaration stands for.
 
     def takes(self, other: "Group") -> bool:
         return (
@@ -31,6 +42,10 @@ class Group:
             and self.size + other.size <= MOST_BYTES
             and self.namespaces == other.namespaces
             and self.defined.isdisjoint(other.used)
+            and all(
+                other.borrowed.get(it) == self.borrowed[it]
+                for it in other.used & set(self.borrowed)
+            )
         )
 
 
@@ -56,16 +71,19 @@ def read(file: str) -> Group:
         set(filter(None, map(name_defined_in, lines))),
         set(re.findall(r"(?<![.>\w])\w+", code)),
         set(re.findall(r"^using namespace ([\w:]+)", code, re.MULTILINE)),
+        {it: of for of, it in re.findall(r"^using ([\w:]+)::(\w+);", code, re.MULTILINE)},
     )
 
 
 def main() -> None:
     groups: list[Group] = []
-    for one in (read(it) for it in sys.argv[1:] if Path(it).exists()):  # The build makes the others.
+    # Generated files do not exist yet.
+    for one in (read(it) for it in sys.argv[1:] if Path(it).exists()):
         if group := next((it for it in groups if it.takes(one)), None):
             group.files += one.files
             group.size += one.size
             group.defined |= one.defined
+            group.borrowed |= one.borrowed
         else:
             groups.append(one)
     for group in groups:
