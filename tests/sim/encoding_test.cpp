@@ -21,7 +21,7 @@ class Encoding : public Script {
   unsigned with_results(const trainline::Run& run) {
     unsigned count = 0;
     for (TrainId train = run.first; train <= run.last.value(); ++train) {
-      const std::optional<TrainResult>& result = verdict(run, train).result;
+      const std::optional<TrainResult>& result = row(run, train).result;
       count += result && result->is_measured() && result->missing.empty() ? 1 : 0;
     }
     return count;
@@ -30,6 +30,13 @@ class Encoding : public Script {
     std::vector<std::uint64_t> bytes;
     for (const NodeId node : all(Role::builder)) {
       bytes.push_back(hall.status(node)["constants_bytes"].get<std::uint64_t>());
+    }
+    return bytes;
+  }
+  static std::uint64_t all_constants(const Hall& hall, const trainline::Run& run) {
+    std::uint64_t bytes = 0;
+    for (const ModuleConstants& module : hall.catalog().find(run.settings.dark_run)->constants) {
+      bytes += module.digest.size;
     }
     return bytes;
   }
@@ -60,13 +67,14 @@ class Encoding : public Script {
   }
 };
 
-TEST_P(Encoding, BuildersOfAHealthyHallLoadNoConstants) {
+TEST_P(Encoding, OnlyTwoBuildersOfAHealthyHallLoadAModulesConstants) {
   Hall& hall = open();
   take_dark();
   const auto& run = start({.trains = kTrains, .processing = Processing::photons});
   rest();
   EXPECT_EQ(with_results(run), kTrains);
-  EXPECT_THAT(constants_on_builders(hall), testing::Each(0U));
+  const std::uint64_t all = all_constants(hall, run);
+  EXPECT_THAT(constants_on_builders(hall), testing::ElementsAre(all, all, 0U));
 }
 
 TEST_P(Encoding, NoTrainIsLostToASilentHolderOfConstants) {
@@ -116,11 +124,11 @@ TEST_P(Encoding, WithoutConstantsAFrontEndLeavesTheCountingToTheBuilders) {
   EXPECT_EQ(hall.status(kOdd)["unjudged_trains"], kTrains);
   EXPECT_EQ(hall.status(frontend_node(1))["unjudged_trains"], 0);
   const Digest one = hall.catalog().find(run.settings.dark_run)->constants[0].digest;
-  EXPECT_EQ(std::ranges::max(constants_on_builders(hall)), one.size);
+  EXPECT_EQ(constants_on_builders(hall).back(), one.size);  // The others keep all anyway.
   suffer(fault, 0s);
   rest();
   hall.wait(65s);
-  EXPECT_THAT(constants_on_builders(hall), testing::Each(0U));
+  EXPECT_EQ(constants_on_builders(hall).back(), 0U);
   EXPECT_EQ(run.tally.complete, kTrains);
   EXPECT_EQ(with_results(run), kTrains);
   EXPECT_TRUE(reads_back(run));
@@ -148,11 +156,11 @@ TEST_P(Encoding, LosslessFramesOfAnOldTuningAreMeasuredAgain) {
   EXPECT_EQ(with_results(record_with_unheard_tuning(Processing::offset)), kTrains);
 }
 
-TEST_P(Encoding, CountsOfAnOldTuningGiveNoResultAndAreAllKept) {
+TEST_P(Encoding, CountsOfAnOldTuningAreMadeAgainFromTheirRawFrames) {
   const auto& run = record_with_unheard_tuning(Processing::photons);
-  EXPECT_EQ(with_results(run), 20U);
+  ASSERT_EQ(with_results(run), kTrains);
   for (TrainId train = run.first + 20; train <= run.last.value(); ++train) {
-    EXPECT_EQ(verdict(run, train).frames, run.settings.frames());
+    EXPECT_EQ(verdict(run, train).frames, verdict(run, train).result.value().hits);
   }
 }
 

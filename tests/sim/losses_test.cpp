@@ -80,6 +80,38 @@ TEST_P(Losses, TwoEmptiedDisksAreRecordedAndTheRunFinishes) {
   EXPECT_THAT(warnings(Role::control), testing::HasSubstr("has lost part of run 2 and 1 more"));
 }
 
+TEST_P(Losses, ATrainOfABlockLosesNoModuleThatItLacked) {
+  Plan plan = small_hall();
+  plan.config.detector.shape.modules = kModules;
+  plan.config.detector.beat.period = 5ms;
+  plan.config.hall.storage = 5;
+  plan.config.hall.trains_per_file = 64;
+  plan.config.hall.block_trains = 8;
+  hall = &open(plan);
+  hall->checker.expects_losses = true;
+  run = &start(128);
+  for (unsigned module = 0; module < kModules; ++module) {
+    until_trigger(run->first + 12 * module + 3);
+    hall->modules[module].glitch = Glitch::Kind::short_train;
+    hall->wait(20ms);
+    hall->modules[module].glitch.reset();
+  }
+  rest();
+  for (const unsigned node : {0U, 1U, 2U}) swap_disk(*hall, node, {}).heal();
+  hall->wait(2 * hall->config.recovery.patience);
+  unsigned gaps_in_destroyed_pieces = 0;
+  for (const auto& [key, block] : hall->checker.trains()) {
+    ModuleSet destroyed;
+    for (const LedgerRow& row : block.rows)
+      destroyed = destroyed | destroyed_modules(*run, row.train);
+    for (const LedgerRow& row : block.rows) {
+      EXPECT_EQ(destroyed_modules(*run, row.train), destroyed & row.present());
+      gaps_in_destroyed_pieces += (destroyed - row.present()).size();
+    }
+  }
+  EXPECT_GT(gaps_in_destroyed_pieces, 0U);
+}
+
 TEST_P(Losses, DisksThatComeBackBringTheirTrains) {
   record();
   const Fault fault = mount_late(*hall, kVictims);
@@ -178,6 +210,7 @@ TEST_P(Losses, NoRunStartsOnConstantsThatAreGone) {
   const auto& dark = start({.trains = 10, .dark = true});
   rest();
   const Fault fault = mount_late(*hall, StorageSet::first(3));
+  forget_constants(*hall);
   for (const Duration wait : {2s, 20s}) {
     hall->wait(wait);
     EXPECT_THAT(hall->await(hall->client().start({.trains = 1}), kLimit).value().cause,
@@ -195,6 +228,7 @@ TEST_P(Losses, NorBeforeNodesThatAreBackHaveLookedForTheirConstants) {
   start({.trains = 10, .dark = true});
   rest();
   for (const unsigned node : {0U, 1U, 2U}) swap_disk(*hall, node, {}).heal();
+  forget_constants(*hall);
   const auto is_ready = [&](unsigned node) {
     return hall->status(storage_node(node)).value("ready", false);
   };
@@ -209,6 +243,7 @@ TEST_P(Losses, LostConstantsAreReplacedByAGoodDarkRunAndAWorseOneIsNamed) {
   const auto& lost = start({.trains = 10, .dark = true});
   rest();
   for (const unsigned node : {0U, 1U, 2U}) swap_disk(*hall, node, {}).heal();
+  forget_constants(*hall);
   until([&] { return !destroyed_constants(lost).empty(); });
 
   const auto& worse = start({.trains = 2, .dark = true});

@@ -65,6 +65,7 @@ Plan draw_plan(Random& random, Weather weather, Travel travel) {
     config.network.port_queue_bytes = 256 << 10;
   }
   if (travel == Travel::in_blocks) draw_blocks(random, config);
+  plan.travels_singly = true;  // Unless blocks were drawn.
 
   plan.network.latency = random.pick<Duration>({100us, 500us, 2ms});
   plan.network.link_timeout = random.pick<Duration>({1s, 3s, 10s});
@@ -617,10 +618,12 @@ class Scenario {
 
   void check_cost_to_source(TrainKey key, const Checker::Train& train) {
     const Run* track = hall_.catalog().find(key.run);
-    if (track != nullptr && !train.verdict.saved() &&
-        programs_.is_owed(track->settings.source.value(), key.train, train.committed)) {
-      world_.fail("{} was handed in in time, but is missing: {}", show(key),
-                  explain(train.verdict));
+    for (const LedgerRow& row : train.rows) {
+      if (track != nullptr && !row.saved() &&
+          programs_.is_owed(track->settings.source.value(), row.train, train.committed)) {
+        world_.fail("{} was handed in in time, but is missing: {}",
+                    show(TrainKey{key.run, row.train}), explain(row));
+      }
     }
   }
 
@@ -639,7 +642,7 @@ class Scenario {
         check_cost_to_source(key, train);
         continue;
       }
-      for (const LedgerRow& row : rows_of(train.verdict, detector.beat.step)) {
+      for (const LedgerRow& row : train.rows) {
         const TrainKey own{key.run, row.train};
         if (!(due - row.present()).empty()) {
           world_.fail("one fault cost too much: {} is {}: {}", show(own), outcome_name(row.outcome),

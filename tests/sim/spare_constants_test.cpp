@@ -1,5 +1,8 @@
 // Constants have copies to spare for the trains that are saved after a loss.
 
+#include <set>
+
+#include "catalog/damage.h"
 #include "catalog/layout.h"
 #include "sim/drains.h"
 #include "sim/full_disks.h"
@@ -26,6 +29,12 @@ class SpareConstants : public Script {
         hall.disks, [&](const Disk& it) { return it.intact(constants_key(dark->id, module)); });
   }
 
+  static void prevent_loans(Hall& hall) {
+    hall.network.tap = [](NodeId /*from*/, NodeId to, const Message& message) {
+      return to.role == Role::storage || !std::holds_alternative<PieceRequest>(message);
+    };
+  }
+  static Fault replace_disk(Hall& hall, NodeId node) { return swap_disk(hall, node.index, {}); }
   // All but so many of the nodes that have module 2's constants.
   std::vector<Fault> strike_holders(Hall& hall, Fault (*fault)(Hall&, NodeId), unsigned spared) {
     std::vector<Fault> faults;
@@ -90,6 +99,7 @@ TEST_P(SpareConstants, GoToANodeThatWasAwayForTheDarkRun) {
 
 TEST_P(SpareConstants, ThatAreAllAwayEndARunOnlyIfTheyStayAway) {
   Hall& hall = open_with_constants(7);
+  prevent_loans(hall);
   hall.checker.expects_losses = true;
   const trainline::Run& run = start(StartRequest{});
   for (const Duration away :
@@ -102,6 +112,35 @@ TEST_P(SpareConstants, ThatAreAllAwayEndARunOnlyIfTheyStayAway) {
   }
   EXPECT_EQ(run.end_cause, EndCause::constants_lost);
   EXPECT_TRUE(reads_back(run));
+}
+
+TEST_P(SpareConstants, ThatAreAllDestroyedAreBorrowedFromTheirFrontEnd) {
+  Hall& hall = open_with_constants(7);
+  hall.checker.expects_losses = true;
+  const trainline::Run& run = start({.trains = 100, .processing = Processing::photons});
+  hall.wait(1s);
+  hall.network.tap = [](NodeId from, NodeId /*to*/, const Message& message) {
+    const auto* offer = std::get_if<PieceOffer>(&message);
+    return offer == nullptr || from.role != Role::builder || !offer->info.key.range.is_constants();
+  };
+  for (const Fault& loss : strike_holders(hall, replace_disk, 0)) loss.heal();
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, 100U);
+  until([&] { return copies(hall, 2) >= 3; });
+  EXPECT_TRUE(destroyed_constants(*dark).empty());
+}
+
+TEST_P(SpareConstants, ThatAreAllAwayCostNoTrainThoughTheirFrontEndRestarts) {
+  Hall& hall = open_with_constants(7);
+  hall.checker.expects_losses = true;
+  const trainline::Run& run = start({.trains = 200, .processing = Processing::photons});
+  hall.wait(1s);
+  strike_holders(hall, power_off, 0);
+  power_off(hall, frontend_node(2)).heal();
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.lost, 0U);
+  EXPECT_GT(run.tally.complete, 170U);
+  EXPECT_EQ(run.end_cause, EndCause::none);
 }
 
 // The judge finds any train that is saved meanwhile.
@@ -134,6 +173,7 @@ TEST_P(SpareConstants, OnNodesThatDiedBehindACutDoNotCount) {
 
 TEST_P(SpareConstants, ThatStayAwayKeepTrainsWaitingUntilThoseAreGivenUp) {
   Hall& hall = open_with_constants(7);
+  prevent_loans(hall);
   hall.checker.expects_losses = true;
   const trainline::Run& run = start(40);
   until([&] { return run.tally.complete >= 10; });
@@ -157,6 +197,31 @@ TEST_P(SpareConstants, ThatStayAwayKeepTrainsWaitingUntilThoseAreGivenUp) {
   EXPECT_EQ(run.by_reason.at(Reason::given_up), 40 - run.tally.complete);
 }
 
+// Only trains that no disk has may be lost after the patience.
+TEST_P(SpareConstants, OfOneModuleOnTheLastOfThreeNodesKeepItsStoredTrainsWaiting) {
+  Plan plan = small_hall();
+  plan.config.detector.shape.modules = 1;
+  Hall& hall = open(plan);
+  start({.trains = 4, .dark = true});
+  rest();
+  const trainline::Run& run = start(60);
+  hall.wait(world.random.between(1s, 2s));
+  const unsigned last = world.random.below(3);
+  std::vector<Fault> deaths;
+  for (const unsigned step : {1U, 2U})
+    deaths.push_back(crash(hall, storage_node((last + step) % 3)));
+  hall.wait(2 * hall.config.recovery.patience);
+  std::set<TrainId> on_disk;
+  for (const auto& [name, file] : hall.disks[last].image().files) {
+    if (name.range.run != run.id || !is_of_train(name.part)) continue;
+    for (const auto& [key, record] : file.records) on_disk.insert(key.train);
+  }
+  for (const Fault& death : deaths) death.heal();
+  rest();
+  EXPECT_GT(run.tally.lost, 0U);
+  for (const TrainId train : on_disk) EXPECT_TRUE(verdict(run, train).saved());
+}
+
 TEST_P(SpareConstants, OnANodeWithANarrowLinkHoldUpNoDarkRun) {
   Plan plan = small_hall();
   plan.config.detector.shape = {.modules = 6, .frames = 1, .rows = 2, .cols = 16};
@@ -178,6 +243,7 @@ TEST_P(SpareConstants, ThatAreAllGoneStartNoRunThoughOneOfTheirNodesIsBackEmpty)
   }
   std::vector<Fault> losses;
   for (const unsigned node : holders.members()) losses.push_back(swap_disk(hall, node, {}));
+  forget_constants(hall);
   hall.wait(6s);
   recover(hall, holders);
   losses.front().heal();

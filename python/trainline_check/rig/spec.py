@@ -17,7 +17,7 @@ class HallSpec:
     control: int = 3
     rate_hz: float = 10
     buffer_s: float = 2.0
-    trains_per_file: int = 256
+    trains_per_file: int = 256  # 0 leaves it to the hall.
     replay_file: str | None = None  # The synthetic source plays if there is none.
     hall_keys: Mapping[str, object] = field(default_factory=dict)  # More keys for [hall].
     hosts: Mapping[str, str] = field(default_factory=dict)
@@ -26,7 +26,6 @@ class HallSpec:
     detector_keys: Mapping[str, object] = field(default_factory=dict)  # More keys for [detector].
     states_keys: bool = True  # Fill in the keys that a real detector has no default for.
     fixed_buffer: bool = False  # The buffer holds `buffer_s` of raw frames, and never grows.
-    block_trains: int = 1  # The most that travel together.
 
     def nodes(self, *roles: str) -> list[str]:
         """The data-path and control nodes, or those with these roles."""
@@ -45,8 +44,7 @@ class HallSpec:
             "builders": self.builders,
             "storage": self.storage,
             "control": self.control,
-            "trains_per_file": self.trains_per_file,
-            **({"block_trains": self.block_trains} if self.block_trains > 1 else {}),
+            **({"trains_per_file": self.trains_per_file} if self.trains_per_file else {}),
             **self.hall_keys,
         }
         detector: dict[str, object] = {

@@ -7,9 +7,11 @@
 #include <fstream>
 #include <iterator>
 
+#include "config/block_length.h"
 #include "config/detector_section.h"
 #include "config/file_length.h"
 #include "config/folders.h"
+#include "config/further_detectors.h"
 #include "config/geometry_section.h"
 #include "config/hall_section.h"
 #include "config/hosts_section.h"
@@ -27,7 +29,7 @@ namespace fs = std::filesystem;
 
 constexpr unsigned kMaxDevices = 1'000'000;
 
-// With two storage nodes left, parity is as large as the train.
+// With two storage nodes left, parity is as large as the train. Blocks are made to fit.
 void check_memory(const Section& hall, const Config& config) {
   const Shape& shape = config.detector.shape;
   const auto need = [&](std::string_view key, std::uint64_t has, std::uint64_t bytes,
@@ -41,12 +43,10 @@ void check_memory(const Section& hall, const Config& config) {
   const unsigned parity = protection.aim.parity_rows(
       shape.modules,
       protection.domains(protection.aim.of, StorageSet::first(config.hall.storage)).size());
-  const unsigned trains = config.hall.block_trains;
-  const std::uint64_t fragment = shape.fragment_bytes() * trains;
+  const std::uint64_t fragment = shape.fragment_bytes();
   need("builder_memory_gb", config.hall.builder_memory_bytes, fragment * (shape.modules + parity),
-       trains == 1 ? "one train with its parity" : "one block of trains with its parity");
-  need("storage_memory_gb", config.hall.storage_memory_bytes, fragment,
-       trains == 1 ? "one fragment" : "one module's block of trains");
+       "one train with its parity");
+  need("storage_memory_gb", config.hall.storage_memory_bytes, fragment, "one fragment");
 }
 
 DeviceGroup read_device_group(Section& section) {
@@ -115,6 +115,7 @@ Config load_config_text(const fs::path& file, const fs::path& text_file) {
 
   read_hall(hall, folder, config.hall);
   read_detector(detector, folder, config.detector);
+  config.hall.block_trains = block_trains_for(config);
   config.hall.trains_per_file =
       document.at_path("hall.trains_per_file")
           ? in_whole_blocks(config.hall.trains_per_file, config.hall.block_trains)
@@ -141,14 +142,22 @@ Config load_config_text(const fs::path& file, const fs::path& text_file) {
   }
   archive.refuse_unread();
 
-  for (Section& source : sources) read_source(source, config);
+  for (Section& source : sources) read_source(source, folder, config);
+  if (document.at_path("hall.trains_per_file")) {
+    for (FurtherDetector& it : config.further) {
+      it.trains_per_file = in_whole_blocks(config.hall.trains_per_file, it.block_trains);
+    }
+  }
   for (Section& group : devices) config.devices.push_back(read_device_group(group));
   if (!config.devices.empty() && config.hall.device_servers == 0) {
     hall.fail("device_servers", "must be at least 1, since there are [[devices]]");
   }
   read_hosts(hosts, config);
   read_racks(racks, hall, config);
-  check_memory(hall, config);
+  check_further_detectors(root, config);
+  for (unsigned number = 0; number < config.detectors(); ++number) {
+    check_memory(hall, config.view_of(number));
+  }
   config.roster_board = std::make_shared<RosterBoard>(config);
   config.roster_board->text = text;
   return config;

@@ -77,6 +77,12 @@ void reload_file(const Config& config, NodeId self,
                 next.hall.redundancy != config.hall.redundancy ||
                 next.detector.shape != config.detector.shape,
             "base_port, redundancy and the detector's shape change only while the hall is down");
+  const auto nodes_of = [](const FurtherDetector& it) {
+    return std::pair(it.detector.shape, it.builders);
+  };
+  refuse_if(
+      !std::ranges::equal(next.further, config.further, {}, nodes_of, nodes_of),
+      "further detectors, their shapes and their builders change only while the hall is down");
   refuse_if(spans_hosts(next) != spans_hosts(config),
             "a hall moves between one machine and several only while it is down");
 
@@ -137,7 +143,6 @@ bool adopt_roster(Config& config) {
   RosterBoard& board = *config.roster_board;
   const std::scoped_lock lock(board.mutex);
   config.roster_revision = board.revision;
-  config.hall.builders = board.roster.count(Role::builder);
   config.hall.storage = board.roster.count(Role::storage);
   config.hall.control = board.roster.count(Role::control);
   config.hall.redundancy = board.roster.redundancy;
@@ -150,10 +155,12 @@ bool adopt_roster(Config& config) {
     if (!member.rack.empty()) config.racks[node] = member.rack;
   }
   config.hall.device_servers = board.device_servers;
+  config.hall.users = board.users;
+  if (config.detector_number != 0) return true;
+  config.hall.builders = board.roster.count(Role::builder);
   config.devices = board.devices;
   config.geometry = board.geometry;
   config.sources = board.sources;
-  config.hall.users = board.users;
   return true;
 }
 

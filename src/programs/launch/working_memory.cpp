@@ -12,7 +12,6 @@
 #include "frontend/readout/frame_intake.h"
 #include "processing/module/module_encoder.h"
 #include "processing/piece.h"
-#include "protocol/schedule_times.h"
 
 namespace trainline {
 namespace {
@@ -39,8 +38,9 @@ bool has_host_nearly_to_itself(const Config& config, NodeId self) {
 // The most urgent come first.
 std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
   const Shape& shape = config.detector.shape;
-  const std::size_t largest = max_piece_bytes(shape);
-  const std::size_t usual = shape.fragment_bytes() * 15 / 32;  // Corrected frames, and a margin.
+  const std::size_t block = config.hall.block_trains;
+  const std::size_t largest = max_piece_bytes(shape, block);
+  const std::size_t usual = block * shape.fragment_bytes() * 15 / 32;  // Corrected, with a margin.
   // Bright frames fill a piece, but nodes that share a host cannot all afford to be ready for them.
   const bool is_alone = has_host_nearly_to_itself(config, self);
   const std::size_t ready = is_alone ? largest : usual;
@@ -50,13 +50,16 @@ std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
   // The images of a series stay in the memory that they came in.
   if (self.role == Role::frontend && !config.detector.sends_series()) {
     // The trains that are being read out and encoded. Those of a detector with its own IDs are also
-    // kept until their verdicts, or between runs for the buffer's time.
+    // kept until their verdicts, or between runs for the buffer's time. UDP packets stay in
+    // the intake's memory.
     const std::size_t slots = std::min(config.detector.slots(), config.detector.room());
     const std::size_t read = config.detector.gives_train_ids()
                                  ? slots + 1
                                  : std::min(slots + 1, 2 * ReadoutGroup(config.detector).trains());
     const std::size_t slot = FrameIntake::slot_bytes(shape);
-    all.push_back({read * shape.fragment_bytes() / slot, slot, slot});
+    if (config.detector.source != DetectorConfig::Source::udp) {
+      all.push_back({read * shape.fragment_bytes() / slot, slot, slot});
+    }
     // Encoded frames get the rest of the buffer's size, or at least what a flowing hall needs.
     const std::size_t encoded = std::max(slots + 1 - read, slots / 4);
     const std::size_t segment = ModuleEncoder::segment_bytes(shape);
@@ -67,11 +70,9 @@ std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
                           .redundancy = config.hall.redundancy,
                           .protection = roster_of(config).protection};
     const std::size_t rows = parity_rows(run, StorageSet::first(run.storage));
-    const std::size_t bunch = ScheduleTimes(config).bunch;
     const std::size_t affordable =
         config.hall.builder_memory_bytes / ((shape.modules + rows) * largest);
-    const std::size_t trains =
-        std::min(affordable, std::max(bunch, has_own_host ? kTrainsOnOwnHost : 1));
+    const std::size_t trains = std::min(affordable, has_own_host ? kTrainsOnOwnHost : 1);
     for (std::size_t train = 0; train < trains; ++train) {
       all.push_back({shape.modules, largest, ready});
       all.push_back({rows, largest, ready});
@@ -80,8 +81,9 @@ std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
     const std::size_t affordable = config.hall.storage_memory_bytes / largest;
     // A buffer's time of the beam is the most that front-ends could send at once.
     const std::size_t needed =
-        has_own_host ? std::max(kPiecesOnSharedHost, config.detector.slots() * shape.modules)
-                     : kPiecesOnSharedHost;
+        has_own_host
+            ? std::max(kPiecesOnSharedHost, config.detector.slots() / block * shape.modules)
+            : kPiecesOnSharedHost;
     all.push_back({std::min(needed, affordable), largest, ready, Bytes::Use::direct_io});
   }
   return all;

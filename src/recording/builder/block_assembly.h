@@ -11,7 +11,7 @@
 
 namespace trainline {
 
-// A block's pieces, and the Assembly of each of its trains. They all have one recipe.
+// A block's pieces, and the Assembly of each of its trains. Their recipes differ only in tuning.
 class BlockAssembly {
  public:
   // One module's trains, in order. They share a piece.
@@ -32,11 +32,13 @@ class BlockAssembly {
   // Stages cannot have those of the trains that are not to be redone.
   void skip_stages_unless_redone(const Trains& trains);
 
-  // Drops the frames that were called blank from the module's piece, and adds the frame notes.
+  // Makes the module's piece anew, of the frames that are kept and the frame notes.
   // `decided` is by offset, and null for the trains that the module lacks.
   void keep_chosen(unsigned module, std::span<const FrameResults* const> decided);
 
   [[nodiscard]] Assembly& train(std::uint32_t offset) const { return *trains_.at(offset); }
+  // One, unless a tuning begins inside the block.
+  [[nodiscard]] std::vector<const Recipe*> recipes() const;
   [[nodiscard]] const Whole& piece(unsigned module) const { return pieces_[module]; }
 
  private:

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "base/overloaded.h"
+#include "catalog/tracks.h"
 #include "protocol/train_spans.h"
 
 namespace trainline {
@@ -17,20 +18,14 @@ constexpr Duration kTick = 20ms;
 constexpr Duration kStalledAfter = 3s;
 constexpr unsigned kStalledAfterTrains = 3;
 constexpr Duration kStalledFor = 10s;
-constexpr Duration kMostEarly = 5s;  // A clock that gives IDs from further ahead is wrong.
+constexpr std::size_t kOfferWindow = 512;  // The pieces on offer to one storage node.
+constexpr Duration kMostEarly = 5s;        // A clock that gives IDs from further ahead is wrong.
 
 // A front-end that cannot hear this builder goes on sending these, and serves no pull.
 bool is_unprompted(const Message& message) {
   const auto* offer = std::get_if<Offer>(&message);
   return offer != nullptr ? offer->kind != Offer::Kind::answer
                           : std::holds_alternative<Assign>(message);
-}
-
-// A storage node's pieces of two bunches.
-std::size_t offer_window(const Config& config) {
-  constexpr std::size_t kLeast = 512;
-  const std::size_t pieces = config.detector.shape.modules / config.hall.storage + 1;
-  return std::max(kLeast, 2 * ScheduleTimes(config).bunch * pieces);
 }
 
 Claim stored_claim(TrainKey train, const Verdict& verdict, unsigned module) {
@@ -103,7 +98,7 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
           [this](NodeId node, const PieceKey& key, bool accepted) {
             on_transfer_ended(node.index, key, accepted);
           },
-          offer_window(config)),
+          kOfferWindow),
       meter_(host, config),
       timer_(host, sender_, meter_, ScheduleTimes(config).lease),
       storage_(host, config, mirror_.catalog()),
@@ -115,7 +110,9 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                frontends_,
                progress_,
                {host, timer_, storage_, log_, config},
+               strain_,
                analyst_,
+               desk_,
                compute_,
                recent_,
                [this] { return mirror_.in_contact(); },
@@ -153,6 +150,7 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
     grant();
   } else if (from.role == Role::storage) {
     storage_.heard_from(from.index);
+    if (constants_.lender().on_message(from, message)) return;
     if (const auto* pull = std::get_if<PiecePull>(&message)) {
       progress_.note({pull->key.range.run, pull->key.train}, host_.now());
       timer_.on_pull(from.index, *pull);
@@ -184,6 +182,7 @@ void Builder::on_link(NodeId peer, bool up) {
   mirror_.on_link(peer, up);
   receiver_.on_link(peer, up);
   reader_.on_link(peer, up);
+  constants_.lender().on_link(peer, up);
   sender_.on_link(peer, up);
   recent_.on_link(peer, up);
   if (peer.role == Role::client && !up) desk_.on_unlinked(peer);
@@ -216,6 +215,7 @@ Duration Builder::on_tick() {
   mirror_.on_tick();
   receiver_.on_tick();
   reader_.on_tick();
+  constants_.keep_for_others(modules_kept_by(host_.self().index, config_.hall.builders, modules()));
   constants_.on_tick();
   desk_.on_tick();
   analyst_.on_tick();
@@ -225,9 +225,10 @@ Duration Builder::on_tick() {
   meter_.on_tick();
   timer_.on_tick();
   verdicts_.on_tick();
+  note_strain();
   tend_attempts();
   if (host_.now() - claimed_ >= context_.times.renewal) send_claims();
-  if (mirror_.catalog().open_runs().empty()) analyst_.rest();
+  if (mirror_.catalog().open_runs(config_.detector.shape.detector).empty()) analyst_.rest();
   if (open_blocks() == 0 && host_.now() >= quoted_busy_until_ && constants_.is_done() &&
       !desk_.wants_alignment()) {
     admission_.on_rest();
@@ -236,6 +237,16 @@ Duration Builder::on_tick() {
   admission_.on_tick(kTick);
   grant();
   return kTick;
+}
+
+void Builder::note_strain() {
+  strain_.is_over_memory =
+      attempts_.all().size() > 1 && attempts_.load().reserved > config_.hall.builder_memory_bytes;
+  for (const TrainKey train : attempts_.heads()) {
+    const Attempt& attempt = attempts_.all().at(train).attempt;
+    if (attempt.is_standby() || attempt.waited() <= config_.detector.buffer / 2) continue;
+    strain_.storage_lags_until = host_.now() + config_.detector.buffer;
+  }
 }
 
 void Builder::tend_attempts() {
@@ -372,7 +383,15 @@ void Builder::receive(unsigned module, const Offer& offer) {
   }
   // The front-end has let this builder's claim lapse.
   if (offer.kind != Offer::Kind::answer) attempts_.change(offer.train)->claim_again();
+  const auto is_overloaded = [&] {
+    const auto open = attempts_.all().find(offer.train);
+    return open != attempts_.all().end() && open->second.attempt.most_are_pressed();
+  };
+  const bool was_overloaded = is_overloaded();
   update(offer.train, [&](Attempt& attempt) { attempt.on_offer(module, offer); });
+  // A block is not shed for a few gaps, and may be stored before its next claim. Unless they hear
+  // of the overload, the front-ends would go on skipping different trains.
+  if (offer.train.count != 0 && !was_overloaded && is_overloaded()) send_claims(offer.train);
 }
 
 void Builder::begin_attempt(const Run& run, TrainKey train, bool is_copy) {
@@ -438,16 +457,18 @@ void Builder::drop(TrainKey train) {
 void Builder::on_command(const Command& command) {
   constants_.on_command(command);
   if (const auto* decide = std::get_if<Decide>(&command)) {
-    if (is_track(decide->run)) return;
+    if (!is_of_detector(mirror_.catalog(), decide->run, config_.detector.shape.detector)) return;
     const TrainKey train{decide->run, decide->verdict.train};
     if (decide->verdict.saved()) progress_.note(train, host_.now());
     frontends_.on_saved(decide->verdict.train_key(decide->run), decide->verdict.present());
-    for (const TrainKey closed : closed_by(*decide, attempts_.all().ordered(), mirror_.catalog())) {
+    for (const TrainKey closed : closed_by(*decide, attempts_.all(), mirror_.catalog())) {
       drop(closed);
     }
     verdicts_.remove_closed(*decide);
-  } else if (const auto* start = std::get_if<StartRun>(&command)) {
-    if (mirror_.synced()) analyst_.set_geometry(start->settings.geometry);
+  } else if (std::holds_alternative<StartRun>(command)) {
+    const Catalog& catalog = mirror_.catalog();
+    const Run* run = part_for(catalog, catalog.newest_run(), config_.detector.shape.detector);
+    if (run != nullptr && mirror_.synced()) analyst_.set_geometry(run->settings.geometry);
   } else if (std::holds_alternative<StopRun>(command)) {
     drop_closed(CatalogChange::command);
   } else if (std::holds_alternative<SetTable>(command)) {
@@ -463,7 +484,7 @@ void Builder::follow_tuning() {
   std::vector<TrainKey> again;
   const auto is_too_late = [&](TrainKey train, AttemptId attempt) {
     const Run* run = mirror_.catalog().find(train.run);
-    if (run == nullptr || was_made_with(attempt, run->tuning_at(train.train))) return false;
+    if (run == nullptr || was_made_with(attempt, run->tuning_at(run->last_of(train)))) return false;
     const Duration age = host_.wall() - run->settings.beat.trigger_of(train.train);
     if (age > config_.detector.buffer / 2) return true;
     again.push_back(train);
@@ -488,8 +509,7 @@ void Builder::follow_tuning() {
 
 void Builder::drop_closed(CatalogChange change) {
   verdicts_.remove_closed(change);
-  for (const TrainKey train : closed_among(attempts_.all().ordered(), mirror_.catalog(), change))
-    drop(train);
+  for (const TrainKey train : closed_among(attempts_.all(), mirror_.catalog(), change)) drop(train);
 }
 
 bool Builder::can_build(const Run& run, TrainKey train) {
@@ -566,7 +586,7 @@ void Builder::send_claims(std::optional<TrainKey> only) {
 
 void Builder::grant() {
   grants_.grant([this](NodeId sender, const Grant<PullKey>& grant) {
-    host_.send(sender, Pull{grant.key.train, grant.offset, grant.size});
+    host_.send(sender, attempts_.all().at(grant.key.train).attempt.pull_for(sender.index, grant));
   });
 }
 

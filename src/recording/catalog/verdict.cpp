@@ -103,6 +103,8 @@ std::string_view explain(Reason reason) {
       return "what the source's program handed in may be of another trigger with this ID";
     case Reason::sender_full:
       return "the source's program had no memory left for it";
+    case Reason::source_missing:
+      return "a required source is missing";
   }
   return "";
 }
@@ -183,7 +185,8 @@ PieceInfo Verdict::info(RangeKey range, Part part, Digest digest) const {
           .modules = part.kind == Part::Kind::parity ? present() : ModuleSet{},
           .triggered_at = triggered_at,
           .out_of_step = out_of_step,
-          .block = block};
+          .block = block,
+          .parity_is_copy = parity_is_copy};
 }
 
 bool Verdict::has(const std::vector<Part>& parts) const {

@@ -210,9 +210,10 @@ StorageSet Delivery::owing(const Layout& layout) const {
   return nodes;
 }
 
-// A track goes by the table of its run.
+// A program's track goes by the table of its run.
 const StorageTable* Delivery::table() const {
-  const Run* run = context_.view.run(main_of(first_.range.run));
+  const Run* run =
+      context_.view.run(settings_.source ? main_of(first_.range.run) : first_.range.run);
   return run == nullptr ? nullptr : run->table_at(run->cell_first(first_.train));
 }
 
@@ -233,7 +234,7 @@ Layout Delivery::wanted_layout(StorageSet nodes) const {
   const StorageSet resting = advice->relieved - layout.nodes();
   if (may_spare(resting, nodes)) nodes = nodes - resting;
   const StorageSet sound = nodes - advice->relieved;
-  if (const RunId id = first_.range.run; is_track(id)) {
+  if (const RunId id = first_.range.run; settings_.source) {
     layout = {.modules = {layout.modules[track_index(id) % layout.modules.size()]}};
   }
   for (const Part part : pieces_ | std::views::keys) {
@@ -303,7 +304,7 @@ bool Delivery::have_fallen_behind(StorageSet nodes) const {
 // The modules take turns, so that the spare pieces come as real ones would.
 void Delivery::offer_to_trials(unsigned module, const Outgoing& piece) {
   const StorageTable* advice = table();
-  if (advice == nullptr || is_track(first_.range.run) || held_back_ || piece.bytes.empty()) return;
+  if (advice == nullptr || settings_.source || held_back_ || piece.bytes.empty()) return;
   for (const unsigned node : advice->trial_turns | std::views::keys) {
     if ((module + number_) % settings_.shape.modules >= advice->trial_pieces(node, number_) ||
         !context_.host.linked(storage_node(node))) {
@@ -345,7 +346,8 @@ void Delivery::offer(unsigned node, Part part, Outgoing& piece) {
       .modules = part.kind == Part::Kind::parity && piece.whole ? present_.value() : ModuleSet{},
       .triggered_at = triggered_at_,
       .out_of_step = out_of_step_,
-      .block = block_};
+      .block = block_,
+      .parity_is_copy = makes_copies(settings_.shape)};
   context_.sender.offer(node, {info, max_piece_, piece.whole}, piece.bytes);
 }
 
@@ -357,9 +359,25 @@ std::vector<Bytes> Delivery::module_bytes() const {
   return modules;
 }
 
+// A row is whole only once it is known which modules it covers.
+void Delivery::extend_copies() {
+  const auto found = pieces_.find(module_part(0));
+  if (found == pieces_.end()) return;
+  const Outgoing& original = found->second;
+  for (unsigned row = 0; row < layouts_.back().parity.size(); ++row) {
+    Outgoing& copy = pieces_[parity_part(row)];
+    if (copy.whole || (!present_ && copy.bytes.size() == original.bytes.size())) continue;
+    copy.bytes = original.bytes;
+    copy.crc = original.crc;
+    copy.whole = present_.has_value();
+    pass_on(parity_part(row), copy);
+  }
+}
+
 // Parity goes as far as the shortest piece that is still growing.
 void Delivery::extend_parity() {
   if (making_parity_ || layouts_.empty() || (held_back_ && !present_)) return;
+  if (makes_copies(settings_.shape)) return extend_copies();
   std::size_t end = SIZE_MAX;
   const ModuleSet expected = ModuleSet::first(settings_.shape.modules) - withdrawn_;
   for (const unsigned module : present_.value_or(expected).members()) {

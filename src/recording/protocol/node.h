@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <exception>
 #include <functional>
+#include <string>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -38,6 +39,8 @@ class Host {
   virtual ~Host() = default;
 
   [[nodiscard]] virtual NodeId self() const = 0;
+  // The name that the whole hall has for a node that this one numbers so.
+  [[nodiscard]] virtual std::string name_of(NodeId node) const { return node_name(node); }
   // Stands still while this process does (awake_clock.h), so its own pause times nobody out.
   virtual Instant now() = 0;
   // Goes on through such a pause, and is never set.
@@ -96,7 +99,10 @@ constexpr bool dials(NodeId from, NodeId to) {
     return (from.role == Role::storage || from.role == Role::control) && from.index > to.index;
   }
   if (to.role == Role::control) return true;
-  if (from.role == Role::builder) return to.role == Role::frontend || to.role == Role::storage;
+  if (from.role == Role::builder && to.role == Role::frontend) {
+    return detector_of(from) == detector_of(to);
+  }
+  if (from.role == Role::builder) return to.role == Role::storage;
   return (from.role == Role::client || from.role == Role::frontend) && to.role == Role::storage;
 }
 

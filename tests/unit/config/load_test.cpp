@@ -116,14 +116,27 @@ TEST_F(Load, FilesAreSizedByBytesAndTimeUnlessTheirLengthIsSet) {
   EXPECT_EQ(trains("train_rate_hz = 100"), 256);
   EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 1"), 256);
   EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 100"), 2048);
-  EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 1000"), 4096);
-  EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 1000, modules = 128"), 1024);
-  EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 1000", "trains_per_file = 50"), 50);
+  EXPECT_EQ(trains("frames_per_train = 1, train_rate_hz = 1000"), 16384);
 
   const std::string small = "frames_per_train = 1, rows = 32, cols = 64, train_rate_hz = 2000";
-  EXPECT_EQ(trains(small, "block_trains = 64, trains_per_file = 100"), 128);
-  EXPECT_EQ(trains(small, "block_trains = 64"), 16384);
-  EXPECT_EQ(trains(small, "block_trains = 50"), 16400);
+  EXPECT_EQ(trains(small, "trains_per_file = 100"), 128);
+  EXPECT_EQ(trains(small), 16384);
+}
+
+TEST_F(Load, BlocksFollowTheRateAndFitTheMemory) {
+  const auto trains = [&](const std::string& detector, const std::string& hall = "") {
+    return load("hall = {" + hall + "}\ndetector = {" + detector + "}").hall.block_trains;
+  };
+  const std::string small = "frames_per_train = 1, rows = 32, cols = 64, train_rate_hz = ";
+  EXPECT_EQ(trains(small + "40"), 1);
+  EXPECT_EQ(trains(small + "41"), 2);
+  EXPECT_EQ(trains(small + "2000"), 64);
+  EXPECT_EQ(trains(small + "10000"), 256);
+  EXPECT_EQ(trains("train_rate_hz = 100"), 1);
+  EXPECT_EQ(trains("frames_per_train = 1, rows = 512, cols = 1024, train_rate_hz = 2000"), 32);
+  EXPECT_EQ(trains(small + "2000", "storage_memory_gb = 0.0003"), 8);
+  EXPECT_EQ(trains(small + "2000", "builder_memory_gb = 0.005"), 4);
+  EXPECT_EQ(trains(small + "2000, buffer_s = 0.1"), 16);
 }
 
 TEST_F(Load, ReadsAFileAsWindowsSavesIt) {
@@ -214,6 +227,43 @@ TEST_F(Load, FastModulesWithOnlyACounterMustStateHowSharpTheirArrivalsAre) {
   for (const char* keys : {"train_rate_hz = 175", "train_rate_hz = 1000\nmodules = 1",
                            "train_rate_hz = 1000\narrival_tolerance_s = 0.0005"}) {
     EXPECT_EQ(refusal(trusted + keys), "accepted");
+  }
+}
+
+TEST_F(Load, AFurtherDetectorHasNodesAndAViewOfItsOwn) {
+  const Config config = load(R"(
+      hall.builders = 394
+      hosts = {frontend-1000-1001 = "127.0.0.2", frontend-0 = "127.0.0.3"}
+      sources = [{name = "A", source = "synthetic", modules = 2, train_rate_hz = 2.5},
+                 {name = "B", source = "synthetic", modules = 1, builders = 1}])");
+  std::set<unsigned> ports;
+  for (const NodeId node : config.nodes()) {
+    for (const unsigned port : ports_of(config, node)) EXPECT_TRUE(ports.insert(port).second);
+  }
+  EXPECT_LT(*ports.rbegin(), 9400);
+  EXPECT_TRUE(config.has(builder_node(2000)));
+  EXPECT_FALSE(config.has(builder_node(2001)));
+
+  const Config view = config.view_of(1);
+  EXPECT_EQ(view.detector.beat, (Beat{400ms, {}, 4}));
+  EXPECT_EQ(view.nodes().size(), 2 + 2 + 8 + 3);
+  EXPECT_EQ(address_of(view, frontend_node(0)).host, "127.0.0.2");
+  EXPECT_EQ(view.node_dir(builder_node(1)), folder_ / "data/builder-1001");
+  EXPECT_EQ(config.view_of(2).detector.beat, config.detector.beat);
+}
+
+TEST_F(Load, FurtherDetectorsMustNotClash) {
+  const std::string first = "[[sources]]\nname = 'A'\nsource = 'udp'\n";
+  for (const auto& [text, cause] : std::map<std::string, std::string>{
+           {"[[sources]]\nsource = 'replay'", "must be given"},
+           {first + first, "told apart"},
+           {first + "train_rate_hz = 3", "such as 3.33333"},
+           {first + "train_rate_hz = 20", "such as 10"},
+           {first + "processing.gain_file = 'a.h5'", "constants import"},
+           {"detector.source = 'udp'\n" + first, "both listen on UDP port 50004"},
+           {"hall.builders = 383\n" + first, "ports for 400"},
+           {"hosts.builder-1002 = 'a'\n" + first, "counted from 1000"}}) {
+    EXPECT_THAT(refusal(text), HasSubstr(cause));
   }
 }
 

@@ -16,7 +16,7 @@ constexpr Duration kWaitForSameCore = 25ms;
 
 void EncodingQueue::add(TrainKey train, std::vector<ReadFrame> frames, const Evidence& evidence) {
   check(!frames.empty() && !keys_.contains(train), "a train has frames, and is encoded once");
-  keys_.insert(train);
+  keys_.insert(keys_.end(), train);
   waiting_.push_back(std::make_shared<Train>(train, std::move(frames), evidence, host_.now()));
 }
 
@@ -80,7 +80,7 @@ std::shared_ptr<EncodingQueue::Job> EncodingQueue::next_job() {
   auto job = std::make_shared<Job>();
   const ReadFrame& frame = first->frames.front();
   std::size_t room = std::clamp<std::size_t>(
-      kMostBytesInJob / (frame.words.size() + frame.chunk.size()), 1, kMostFramesInJob);
+      kMostBytesInJob / (frame.view().size() + frame.chunk.size()), 1, kMostFramesInJob);
   job->stretches.reserve(std::min(room, waiting_.size() + 1));
   job->places.reserve(job->stretches.capacity());
   for (auto train = first; train && train->encoder == first->encoder; train = next_train(now)) {
@@ -107,11 +107,16 @@ void EncodingQueue::finish(Job& job) {
     const std::shared_ptr<Train> train = std::move(begun_.front());
     begun_.pop_front();
     keys_.erase(train->key);
-    hooks_.encoded(
-        train->key,
-        {train->encoder->gather(train->key.train, {train->parts.data(), train->parts.size()}),
-         train->encoder},
-        train->evidence);
+    if (std::ranges::any_of(train->parts, &EncodedFrames::is_spoiled)) {
+      hooks_.spoiled(train->key);
+      continue;
+    }
+    EncodedTrain encoded =
+        train->encoder->gather(train->key.train, {train->parts.data(), train->parts.size()});
+    if (encoded.summary.form == Processing::photons) {
+      encoded.read = std::make_shared<std::vector<ReadFrame>>(std::move(train->frames));
+    }
+    hooks_.encoded(train->key, {std::move(encoded), train->encoder}, train->evidence);
   }
 }
 

@@ -22,12 +22,14 @@ ModuleRecipes::ModuleRecipes(Host& host, const Config& config, const Catalog& ca
                  &receiver_) {}
 
 void ModuleRecipes::on_message(NodeId storage, const Message& message, const Bytes& payload) {
+  if (constants_.lender().on_message(storage, message)) return;
   if (!reader_.on_message(storage, message)) receiver_.on_message(storage, message, payload);
 }
 
 void ModuleRecipes::on_link(NodeId peer, bool up) {
   receiver_.on_link(peer, up);
   reader_.on_link(peer, up);
+  constants_.lender().on_link(peer, up);
 }
 
 Duration ModuleRecipes::on_tick() {
@@ -35,7 +37,7 @@ Duration ModuleRecipes::on_tick() {
   reader_.on_tick();
   constants_.on_tick();
   last_.reset();
-  if (catalog_.open_runs().empty()) encoders_.clear();
+  if (catalog_.open_runs_of_all_detectors().empty()) encoders_.clear();
   return constants_.is_done() ? Duration::max() : kTickWhileLoading;
 }
 

@@ -9,6 +9,7 @@ namespace trainline {
 namespace {
 
 constexpr Duration kRetryAfter = 30ms;
+constexpr Duration kRetryKeepingAfter = 5s;  // Nothing waits for those.
 constexpr unsigned kAtOnce = 8;              // They come from different storage nodes.
 constexpr Duration kLongestSilence = 300ms;  // Trains may be waiting.
 constexpr Duration kKeepDemanded = 1min;
@@ -20,7 +21,7 @@ void ConstantsLoader::on_tick(RunId also) {
   if (also != RunId{}) wanted.insert(also);
   in_use_ = choice_.get();
   if (in_use_ != RunId{}) wanted.insert(in_use_);
-  for (const RunId run : catalog_.open_runs()) {
+  for (const RunId run : catalog_.open_runs(shape_.detector)) {
     const RunSettings& settings = catalog_.find(run)->settings;
     if (settings.shape != shape_) continue;
     if (settings.needs_constants()) wanted.insert(settings.dark_run);
@@ -36,10 +37,12 @@ void ConstantsLoader::on_tick(RunId also) {
         set.modules.push_back({{constants_key(id, module), dark->constants.at(module).digest}, {}});
       }
     }
-    if (catalog_.open_runs().empty() && host_.now() - set.demanded_at > kKeepDemanded) {
+    if (catalog_.open_runs(shape_.detector).empty() &&
+        host_.now() - set.demanded_at > kKeepDemanded) {
       drop_demanded(set);
     }
   }
+  lender_.on_tick();
   pass_over_silent_holders();
   load_next();
 }
@@ -59,9 +62,17 @@ void ConstantsLoader::pass_over_silent_holders() {
 }
 
 void ConstantsLoader::drop_demanded(Set& set) const {
-  for (const unsigned module : (set.loaded - modules_).members()) set.modules[module].bytes = {};
-  set.loaded = set.loaded & modules_;
+  const ModuleSet staying = modules_ | kept_;
+  for (const unsigned module : (set.loaded - staying).members()) set.modules[module].bytes = {};
+  set.loaded = set.loaded & staying;
   set.failed = set.for_saving = set.for_viewing = {};
+}
+
+const Piece* ConstantsLoader::loaded(const PieceKey& key) const {
+  const auto set = sets_.find(key.range.run);
+  if (set == sets_.end() || !set->second.loaded.contains(key.part.index)) return nullptr;
+  const Piece& piece = set->second.modules[key.part.index];
+  return piece.info.key == key ? &piece : nullptr;
 }
 
 void ConstantsLoader::demand(RunId dark_run, ModuleSet modules, Use use) {
@@ -106,6 +117,8 @@ void ConstantsLoader::load_next() {
   if (host_.now() < resume_at_) return;
   for (auto& [id, set] : sets_) load_some(id, set, modules_ | set.for_saving, kAtOnce);
   for (auto& [id, set] : sets_) load_some(id, set, set.for_viewing, 1);
+  if (host_.now() < resume_keeping_at_) return;
+  for (auto& [id, set] : sets_) load_some(id, set, kept_, 1);
 }
 
 void ConstantsLoader::load_some(RunId id, Set& set, ModuleSet wanted, unsigned at_once) {
@@ -158,6 +171,7 @@ void ConstantsLoader::fetch(const PieceInfo& wanted, StorageSet holders) {
     if (!fetched) {
       const auto set = sets_.find(wanted.key.range.run);
       if (set != sets_.end()) set->second.failed.insert(wanted.key.part.index);
+      resume_keeping_at_ = host_.now() + kRetryKeepingAfter;
       return finish(wanted, std::nullopt);
     }
     if (cache_ == nullptr) return finish(wanted, fetched->bytes);
