@@ -23,6 +23,7 @@ std::size_t bytes_of(ElementType type);
 // What one source may hand in for one train.
 inline constexpr std::size_t kMostSourceBytes = 256 << 20;
 inline constexpr std::size_t kMostArrays = 256;
+inline constexpr std::size_t kLongestUnit = 64;
 inline constexpr std::uint32_t kLongestSourceStep = 10'000;
 inline constexpr Duration kMostLate = 10min;
 
@@ -32,6 +33,8 @@ struct ArraySpec {
   ElementType type{};
   std::vector<std::uint32_t> row;  // The shape of one row. Empty for a number.
   bool varies = false;             // A train has any number of rows, and not exactly one.
+  bool is_deflated = false;        // After a shuffle, as frames are. Never one that varies.
+  std::string unit;
 
   // "data". In a train, all arrays of a group have the same number of rows.
   [[nodiscard]] std::string group() const { return key.substr(0, key.find('.')); }

@@ -12,12 +12,18 @@ namespace trainline {
 namespace {
 
 constexpr std::int64_t kVaries = -1;
+constexpr std::size_t kLeastToCompress = 512;  // Bytes. Codes and headers would eat the gain.
 
 ArraySpec read_array(const std::string& key, Section section) {
   ArraySpec array{.key = key};
   const std::string type = section.text("type").value_or("");
   const std::vector<std::int64_t> shape = section.wholes("shape");
+  const bool compress = section.flag("compress").value_or(true);
+  array.unit = section.text("unit").value_or("");
   section.refuse_unread();
+  if (array.unit.size() > kLongestUnit || array.unit.find('\0') != std::string::npos) {
+    section.fail("unit", fmt::format("must be a text of at most {} bytes", kLongestUnit));
+  }
   const auto* named = std::ranges::find(kElementTypeNames, type);
   if (named == kElementTypeNames.end()) {
     section.fail("type",
@@ -33,6 +39,7 @@ ArraySpec read_array(const std::string& key, Section section) {
     }
     array.row.push_back(static_cast<std::uint32_t>(length));
   }
+  array.is_deflated = compress && !array.varies && array.row_bytes() >= kLeastToCompress;
   return array;
 }
 

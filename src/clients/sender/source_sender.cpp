@@ -10,7 +10,7 @@
 
 #include "client/client.h"
 #include "net/socket_host.h"
-#include "processing/piece.h"
+#include "processing/plain/source_piece.h"
 #include "supplier/supplier.h"
 
 namespace trainline {
@@ -74,7 +74,7 @@ class SourceSender::Engine {
                                      std::span<const std::span<const std::byte>> arrays) {
     const WallTime at = std::chrono::system_clock::now();
     require_fit(source, arrays);
-    const Bytes piece = piece_of_arrays(arrays);
+    const Bytes piece = encode_arrays(source, arrays);
     const Digest digest = digest_of(piece);
     const auto fate = std::make_shared<std::promise<TrainFate>>();
     if (!is_ready()) throw out_of_reach();

@@ -24,7 +24,7 @@ class Reception {
   using Done = std::function<void(const TrainFate&)>;
   struct Arrival {
     TrainId train{};
-    Bytes piece;  // From piece_of_arrays.
+    Bytes piece;  // From encode_arrays.
     Digest digest;
     WallTime at;  // By this machine's clock, and by the hall's once it is accepted.
     Done done;    // Called once unless the train is refused, perhaps before admit() returns.

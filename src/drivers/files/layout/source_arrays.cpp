@@ -36,6 +36,10 @@ void adopt(OverlayFile& file, hid_t parent, const std::string& name, const Array
   const Handle properties = hdf5::timeless(H5P_DATASET_CREATE);
   const std::vector<hsize_t> chunk = extent_of(array, rows);
   checked(H5Pset_chunk(properties, static_cast<int>(chunk.size()), chunk.data()));
+  if (array.is_deflated) {
+    checked(H5Pset_shuffle(properties));
+    checked(H5Pset_deflate(properties, 1));
+  }
   Handle dataset = hdf5::create_dataset(parent, name.c_str(), hdf5_type(array.type),
                                         extent_of(array, rows * chunks.size()), properties);
   std::vector<hsize_t> corner(chunk.size());
@@ -44,6 +48,14 @@ void adopt(OverlayFile& file, hid_t parent, const std::string& name, const Array
     corner.front() += rows;
   }
   dataset.close();
+}
+
+// As EXtra-data's `units` reads it.
+void state_unit(hid_t parent, const std::string& name, const ArraySpec& array) {
+  if (array.unit.empty()) return;
+  const Handle dataset(H5Dopen2(parent, name.c_str(), H5P_DEFAULT));
+  hdf5::set_attribute(dataset, "unitSymbol", array.unit.c_str());
+  hdf5::set_attribute(dataset, "metricPrefixSymbol", "");
 }
 
 }  // namespace
@@ -60,11 +72,12 @@ SourceArrays::SourceArrays(const SourceSpec& source, std::span<const std::uint64
       const chunk_index::Place& place = places_[index].emplace_back(
           own.empty() ? chunk_index::Place{} : chunks[own.begin() - chunk_trains.begin() + index]);
       Group& group = groups_[array.group()];
+      const std::size_t size = array.is_deflated && place.size != 0 ? array.row_bytes() : place.size;
       if (group.count.size() == row) {
         group.first.push_back(group.rows);
-        group.rows += group.count.emplace_back(place.size / array.row_bytes());
+        group.rows += group.count.emplace_back(size / array.row_bytes());
       }
-      fits = place.size == group.count.back() * array.row_bytes() &&
+      fits = size == group.count.back() * array.row_bytes() &&
              (array.varies || group.count.back() <= 1);
     }
     if (fits) continue;
@@ -128,7 +141,8 @@ void SourceArrays::write_array(OverlayFile& file, std::size_t index) const {
   if (!array.varies || group.rows == 0) {
     std::vector<chunk_index::Place> chunks = places_[index];
     std::erase_if(chunks, [](const chunk_index::Place& it) { return it.size == 0; });
-    return adopt(file, parent, name, array, 1, chunks);
+    adopt(file, parent, name, array, 1, chunks);
+    return state_unit(parent, name, array);
   }
 
   const Handle parts = create_group(file.root(), "PARTS/" + array.key);
@@ -148,6 +162,7 @@ void SourceArrays::write_array(OverlayFile& file, std::size_t index) const {
     checked(H5Pset_virtual(properties, whole, ".", part.c_str(), space_of(size)));
   }
   create_view(parent, name.c_str(), hdf5_type(array.type), extent, properties);
+  state_unit(parent, name, array);
 }
 
 }  // namespace trainline

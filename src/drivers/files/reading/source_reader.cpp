@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "processing/plain/source_piece.h"
+
 namespace trainline {
 
 SourceReader::SourceReader(const std::filesystem::path& folder, RunId track)
@@ -38,18 +40,15 @@ std::vector<Bytes> SourceReader::read(TrainId train) {
   const std::scoped_lock lock(mutex_);
   OpenFile& file = open(*number);
   const auto stretch = std::ranges::lower_bound(file.stretches, train, {}, &PieceStretch::last);
-  if (stretch == file.stretches.end() || stretch->first() > train ||
-      !load(file, stretch->key(file.seal.key))) {
-    throw std::runtime_error(fmt::format("{} is damaged: train {} fails its checksum",
-                                         index_.files[*number].at(0).name, raw(train)));
+  std::optional<std::vector<Bytes>> arrays;
+  if (stretch != file.stretches.end() && stretch->first() <= train &&
+      load(file, stretch->key(file.seal.key))) {
+    arrays = decode_arrays(source_.value(), file.piece.value().bytes, file.index.value(),
+                           static_cast<std::uint32_t>((train - stretch->block) / stretch->step));
   }
-  const auto offset = static_cast<std::uint32_t>((train - stretch->block) / stretch->step);
-  std::vector<Bytes> arrays;
-  for (const Chunk& chunk :
-       std::ranges::equal_range(file.index.value().chunks, offset, {}, &Chunk::train)) {
-    arrays.push_back(file.piece.value().bytes.slice(chunk.offset, chunk.size));
-  }
-  return arrays;
+  if (arrays) return std::move(*arrays);
+  throw std::runtime_error(fmt::format("{} is damaged: train {} fails its checksum",
+                                       index_.files[*number].at(0).name, raw(train)));
 }
 
 }  // namespace trainline

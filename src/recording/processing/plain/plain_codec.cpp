@@ -19,6 +19,11 @@ std::span<std::byte> room_for_planes(std::size_t size) {
   return at_least(planes, size);
 }
 
+std::span<std::byte> room_for_chunk_of(std::size_t size) {
+  thread_local Bytes chunk;
+  return at_least(chunk, max_bslz4_bytes(size));
+}
+
 std::size_t deflate_planes(std::span<std::byte> planes, std::span<std::byte> out) {
   thread_local Bytes tables;
   isal_zstream stream;
@@ -47,14 +52,26 @@ std::size_t max_chunk_bytes(const Shape& shape) {
 
 Bytes encode_plain(const Shape& shape, std::span<const std::byte> frame) {
   check(frame.size() == shape.frame_bytes(), "a frame is whole");
-  thread_local Bytes chunk;
-  const std::span room = at_least(chunk, max_chunk_bytes(shape));
-  if (shape.compression == Compression::bslz4) {
-    return Bytes::copy_of(room.first(encode_bslz4(frame, bytes_of(shape.pixel), room)));
-  }
-  const std::span planes = room_for_planes(frame.size());
-  split_into_planes(frame, bytes_of(shape.pixel), planes);
+  if (shape.compression != Compression::bslz4) return deflate_elements(frame, bytes_of(shape.pixel));
+  const std::span room = room_for_chunk_of(frame.size());
+  return Bytes::copy_of(room.first(encode_bslz4(frame, bytes_of(shape.pixel), room)));
+}
+
+Bytes deflate_elements(std::span<const std::byte> elements, std::size_t element_bytes) {
+  const std::span planes = room_for_planes(elements.size());
+  split_into_planes(elements, element_bytes, planes);
+  const std::span room = room_for_chunk_of(elements.size());
   return Bytes::copy_of(room.first(deflate_planes(planes, room)));
+}
+
+bool inflate_elements(std::span<const std::byte> chunk, std::size_t element_bytes,
+                      std::span<std::byte> elements) {
+  const std::span planes = room_for_planes(elements.size());
+  if (!inflate_chunk(chunk, {reinterpret_cast<std::uint8_t*>(planes.data()), planes.size()})) {
+    return false;
+  }
+  join_planes(planes, element_bytes, elements);
+  return true;
 }
 
 bool decode_plain(const Shape& shape, std::span<const std::byte> chunk,
@@ -63,12 +80,7 @@ bool decode_plain(const Shape& shape, std::span<const std::byte> chunk,
   if (shape.compression == Compression::bslz4) {
     return decode_bslz4(chunk, bytes_of(shape.pixel), frame);
   }
-  const std::span planes = room_for_planes(frame.size());
-  if (!inflate_chunk(chunk, {reinterpret_cast<std::uint8_t*>(planes.data()), planes.size()})) {
-    return false;
-  }
-  join_planes(planes, bytes_of(shape.pixel), frame);
-  return true;
+  return inflate_elements(chunk, bytes_of(shape.pixel), frame);
 }
 
 std::span<const std::byte> decode_plain(const Shape& shape, std::span<const std::byte> chunk) {

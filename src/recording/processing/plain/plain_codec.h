@@ -21,4 +21,9 @@ Bytes encode_plain(const Shape& shape, std::span<const std::byte> frame);
 // The same, into memory that is good until this thread's next call. Empty if it does not decode.
 std::span<const std::byte> decode_plain(const Shape& shape, std::span<const std::byte> chunk);
 
+// HDF5's shuffle and deflate of any array, and the way back.
+Bytes deflate_elements(std::span<const std::byte> elements, std::size_t element_bytes);
+[[nodiscard]] bool inflate_elements(std::span<const std::byte> chunk, std::size_t element_bytes,
+                                    std::span<std::byte> elements);
+
 }  // namespace trainline
