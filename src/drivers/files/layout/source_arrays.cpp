@@ -72,7 +72,8 @@ SourceArrays::SourceArrays(const SourceSpec& source, std::span<const std::uint64
       const chunk_index::Place& place = places_[index].emplace_back(
           own.empty() ? chunk_index::Place{} : chunks[own.begin() - chunk_trains.begin() + index]);
       Group& group = groups_[array.group()];
-      const std::size_t size = array.is_deflated && place.size != 0 ? array.row_bytes() : place.size;
+      const std::size_t size =
+          array.is_deflated && place.size != 0 ? array.row_bytes() : place.size;
       if (group.count.size() == row) {
         group.first.push_back(group.rows);
         group.rows += group.count.emplace_back(size / array.row_bytes());

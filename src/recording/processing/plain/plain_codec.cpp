@@ -52,7 +52,8 @@ std::size_t max_chunk_bytes(const Shape& shape) {
 
 Bytes encode_plain(const Shape& shape, std::span<const std::byte> frame) {
   check(frame.size() == shape.frame_bytes(), "a frame is whole");
-  if (shape.compression != Compression::bslz4) return deflate_elements(frame, bytes_of(shape.pixel));
+  if (shape.compression != Compression::bslz4)
+    return deflate_elements(frame, bytes_of(shape.pixel));
   const std::span room = room_for_chunk_of(frame.size());
   return Bytes::copy_of(room.first(encode_bslz4(frame, bytes_of(shape.pixel), room)));
 }
