@@ -133,10 +133,10 @@ plant_bug(keep_the_blanks recording/builder/selection.cpp
   "tuning_in_doubt : blank"
   "tuning_in_doubt : tuning_in_doubt"
   "keeps all frames")
-plant_bug(modules_keep_different_frames recording/builder/attempt_choice.cpp
-  ".frames_of(intake.offsets)"
-  ".frames_of(module == 1 ? std::span(intake.offsets).first(0) : intake.offsets)"
-  "module 1 of [^ ]* has")
+plant_bug(modules_keep_different_frames recording/builder/assembly.cpp
+  "positions.push_back(at)"
+  "module == 1 && at == 0 ? void() : positions.push_back(at)"
+  "has a wrong number of frames")
 plant_bug(lose_for_a_timer recording/control/runs/sweeper.cpp
   "!gives_up || !is_salvage_overdue({run.id, orphan.train})"
   "host_.now() - orphaned_.at({run.id, orphan.train}) < config_.recovery.patience"

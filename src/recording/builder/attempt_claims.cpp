@@ -142,6 +142,12 @@ std::vector<Claim> Attempt::renew_claims(Duration finish, bool is_queued) {
   if (outbid()) rest = std::min(rest, times.takeover);
   renew_at_ = now() + rest;
   claimed_stage_ = stage();
+  // It allows for all frames until it has chosen, since a promise that slips is raced.
+  if (finish > 0ns) {
+    const double beyond_usual =
+        (wanted_share(1) - wanted_share(0)) * (1 - context_.meter.usual_share());
+    finish += from_seconds(beyond_usual * to_seconds(context_.meter.train_time().value_or(0ns)));
+  }
 
   const ModuleSet unheard = silent_for(times.takeover);
   std::vector<Claim> all(

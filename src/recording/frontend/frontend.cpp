@@ -207,7 +207,7 @@ void Frontend::receive(unsigned builder, const Pull& pull) {
                FragmentData{pull.key, offset, dispatcher_.pressed(), dispatcher_.crowded()}, bytes);
   });
   sent_bytes_ += sent;
-  dispatcher_.on_pull(builder, *fragment, pull.key, sent);
+  dispatcher_.on_pull(builder, *fragment, pull, sent);
 }
 
 // The builder has had no verdict, and may be cut off from the control nodes.

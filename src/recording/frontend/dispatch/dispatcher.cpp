@@ -220,12 +220,13 @@ void Dispatcher::on_stored(unsigned builder, const Claim& claim, Fragment& fragm
   review_claims(claim.train, fragment);
 }
 
-void Dispatcher::on_pull(unsigned builder, Fragment& fragment, TrainKey train, std::size_t bytes) {
+void Dispatcher::on_pull(unsigned builder, Fragment& fragment, const Pull& pull, std::size_t bytes) {
   check(fragment.state == Fragment::State::present, "only a fragment that is present is sent");
   reach_.note_answer();
   const auto entry = fragment.claimants.find(builder);
   if (entry == fragment.claimants.end()) return;
-  if (!std::exchange(entry->second.pulled, true)) buffer_.note_change(train, fragment);
+  if (!std::exchange(entry->second.pulled, true)) buffer_.note_change(pull.key, fragment);
+  entry->second.pulled_through = pull.offset + bytes;
   if (entry->second.claim.copy) return;
   pace_.note_sent(static_cast<double>(bytes * fragment.contents.kept()) /
                   static_cast<double>(fragment.contents.stream().size()));
@@ -725,13 +726,20 @@ bool Dispatcher::is_worthwhile(const Fragment& fragment, const Rivals& all, Purp
   const Duration usual =
       is_alone ? pace_.usual_intake_apart_from(fragment.claimants.begin()->second.since)
                : pace_.usual_intake();
-  const Duration time = std::max(choice.soonest, usual);
   if (want == Purpose::copy) {
+    // Quotes are for all frames, and a copy pulls those that the leader has.
+    const Claimant& leader = fragment.claimants.at(*all.leader());
+    const double share = leader.holds() && leader.pulled_through != 0
+                             ? 1.0 * leader.pulled_through / fragment.contents.stream().size()
+                             : 1;
+    const Duration finish = from_seconds(to_seconds(choice.finish) * share);
+    const Duration time = std::max(from_seconds(to_seconds(choice.soonest) * share), usual);
     // The train may yet be saved, so the copy is made as late as is safe. If the buffer cannot keep
     // a fragment for two builders in turn, copies would only crowd out new trains.
     const Duration left = deadline_of(fragment, all) - now;
-    return left <= kMargin * (choice.finish + times_.takeover) && 2 * time <= lifetime;
+    return left <= kMargin * (finish + times_.takeover) && 2 * time <= lifetime;
   }
+  const Duration time = std::max(choice.soonest, usual);
   const Instant clearly_later =
       now + std::max(time * kMargin, std::max(time, choice.finish) + times_.takeover);
   const Duration warm_up =

@@ -48,7 +48,7 @@ class Dispatcher {
   void heard_from(unsigned builder);
   void on_quote(unsigned builder, const Quote& quote);
   void on_claim(unsigned builder, const Claim& claim, Fragment& fragment);
-  void on_pull(unsigned builder, Fragment& fragment, TrainKey train, std::size_t bytes);
+  void on_pull(unsigned builder, Fragment& fragment, const Pull& pull, std::size_t bytes);
   void on_decline(unsigned builder, const Decline& decline);
   void on_closed(unsigned builder, const Fragment& fragment);
   void on_abandon(unsigned builder, const Abandon& abandon);
