@@ -220,7 +220,8 @@ void Dispatcher::on_stored(unsigned builder, const Claim& claim, Fragment& fragm
   review_claims(claim.train, fragment);
 }
 
-void Dispatcher::on_pull(unsigned builder, Fragment& fragment, const Pull& pull, std::size_t bytes) {
+void Dispatcher::on_pull(unsigned builder, Fragment& fragment, const Pull& pull,
+                         std::size_t bytes) {
   check(fragment.state == Fragment::State::present, "only a fragment that is present is sent");
   reach_.note_answer();
   const auto entry = fragment.claimants.find(builder);
