@@ -243,6 +243,8 @@ void Network::pump(Socket& socket, Lane& lane) {
     taken.splice(taken.end(), lane.incoming, lane.incoming.begin());
     // A real block's payload fills much of a turn.
     const unsigned bytes = first.payload.empty() ? 64 : kBytesInATurn;
+    process.machine().payload_bytes += first.payload.size();
+    socket.peer->process->machine().payload_bytes += first.payload.size();
     deliver(socket, first);
     first.payload = first.landing = {};
     spare_packets_.splice(spare_packets_.begin(), taken);

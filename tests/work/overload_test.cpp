@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <vector>
 
@@ -23,33 +24,32 @@ class SlowProcessors : public Script {
   // Each node with one of these roles gets `factor` times the work a second that the beam needs.
   void limit(Hall& hall, const BlockCounter& blocks, const std::vector<Role>& roles,
              double factor) {
-    hall.network.holds_up = [this](NodeId from, NodeId to, const Message& message) {
-      double bytes = 0;
-      if (const auto* pull = std::get_if<Pull>(&message)) bytes = pull->size;
-      if (const auto* pull = std::get_if<PiecePull>(&message)) bytes = pull->size;
-      for (const NodeId end : {from, to})
-        uncounted_[end] += kBlocksForAMessage + kBlocksForAByte * byte_stands_for * bytes;
+    hall.network.holds_up = [this](NodeId from, NodeId to, const Message& /*message*/) {
+      ++messages_[from];
+      ++messages_[to];
       return 0ns;
     };
+    for (const NodeId node : hall.config.nodes()) hall.machine(node).payload_bytes = 0;
     hall.wait(1500ms);
     for (const NodeId node : hall.config.nodes()) {
       if (std::ranges::count(roles, node.role) == 0) continue;
       hall.machine(node).compute_delay = 1ns;  // So the checker knows that it is slow.
-      processors_.push_back({node, work_of(blocks, node) / 1.5 * factor, work_of(blocks, node)});
+      processors_.push_back({node, work_of(hall, blocks, node) / 1.5 * factor, work_of(hall, blocks, node)});
     }
   }
 
-  // With twice the train rate that these nodes can carry.
+  // With a higher train rate than these nodes can carry. The parameter says by how much.
   void overload(Role role) {
+    const double load = std::array{1.3, 2.0, 4.0}.at(GetParam());
     Hall& hall = open(fast_hall(Duration(1s) / kRate));
     const auto& run = start(22 * kRate);
     until_trigger(run.first + kRate);
     const BlockCounter blocks(hall);
-    limit(hall, blocks, {role}, 0.5);
+    limit(hall, blocks, {role}, 1 / load);
     crawl(hall, blocks, 5s);
     const std::uint64_t before = run.tally.complete;
     crawl(hall, blocks, 8s);
-    const double share = static_cast<double>(run.tally.complete - before) / (8 * kRate / 2.0);
+    const double share = static_cast<double>(run.tally.complete - before) / (8 * kRate / load);
     if (role == Role::builder) {
       EXPECT_TRUE(run.tables.back().relieved.empty()) << "storage was blamed";
     }
@@ -93,7 +93,7 @@ class SlowProcessors : public Script {
     for (const Duration end = world.now() + time; world.now() < end && !world.failed();) {
       world.step(end);
       for (auto& [node, blocks_per_s, paid] : processors_) {
-        const double work = work_of(blocks, node) - paid;
+        const double work = work_of(hall, blocks, node) - paid;
         if (work == 0) continue;
         paid += work;
         Duration& until = hall.machine(node).busy_until;
@@ -111,15 +111,17 @@ class SlowProcessors : public Script {
     double paid = 0;
   };
 
-  double work_of(const BlockCounter& blocks, NodeId node) {
-    return blocks.of(node) + uncounted_[node];
+  double work_of(Hall& hall, const BlockCounter& blocks, NodeId node) {
+    return blocks.of(node) + kBlocksForAMessage * messages_[node] + kBlocksForAByte * byte_stands_for * static_cast<double>(hall.machine(node).payload_bytes);
   }
 
   std::vector<Processor> processors_;
-  std::map<NodeId, double> uncounted_;
+  std::map<NodeId, double> messages_;
 };
 
-TEST_P(SlowProcessors, OfBuildersShedWholeTrains) { overload(Role::builder); }
+class OverloadedProcessors : public SlowProcessors {};
+
+TEST_P(OverloadedProcessors, OfBuildersShedWholeTrains) { overload(Role::builder); }
 // Storage then pulls only a few trains each time that the builder's loop comes round.
 TEST_P(SlowProcessors, OfABuilderWithAmpleMemoryFinishWhatTheyTakeIn) {
   constexpr unsigned kSlowRate = 600;
@@ -142,8 +144,8 @@ TEST_P(SlowProcessors, OfABuilderWithAmpleMemoryFinishWhatTheyTakeIn) {
   EXPECT_THAT(warnings(Role::builder), testing::HasSubstr("its processor is too slow"));
 }
 
-TEST_P(SlowProcessors, OfStorageNodesStoreWhatTheyCan) { overload(Role::storage); }
-TEST_P(SlowProcessors, OfFrontendsShedWholeTrains) { overload(Role::frontend); }
+TEST_P(OverloadedProcessors, OfStorageNodesStoreWhatTheyCan) { overload(Role::storage); }
+TEST_P(OverloadedProcessors, OfFrontendsShedWholeTrains) { overload(Role::frontend); }
 
 // The second copies of a stall already take two to three times the usual work.
 TEST_P(SlowProcessors, TakeNewTrainsWhileALongStallOfStorageIsMadeUpFor) {
@@ -157,6 +159,7 @@ TEST_P(SlowProcessors, ThatAreHalfIdleLoseNoTrainToALongStallOfStorage) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(spoiled, 0U), "spoiled");
 }
 
+INSTANTIATE_TEST_SUITE_P(Sim, OverloadedProcessors, testing::Values(0, 1, 2));
 INSTANTIATE_TEST_SUITE_P(Sim, SlowProcessors, testing::Values(0));
 
 }  // namespace

@@ -52,7 +52,7 @@ Quote Admission::quote() {
               .train_time = meter_.train_time()};
   const std::uint64_t memory = config_.hall.builder_memory_bytes;
   has_quoted_no_memory_ = has_quoted_no_memory_ || lacks_memory(load);
-  if (draining_ || lacks_memory(load)) {
+  if (draining_ || lacks_memory(load) || brake_.is_full(load.storing, load.backlog)) {
     quote.room = Quote::Room::none;
   } else if (load.reserved > 0 && load.reserved + 2 * train_memory_ > memory) {
     quote.room = Quote::Room::for_a_train;

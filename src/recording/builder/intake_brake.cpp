@@ -29,7 +29,7 @@ void IntakeBrake::on_tick(std::size_t storing, double backlog, Duration wait) {
   is_saturated_ = busy_ > (is_saturated_ ? kRelieved : kSaturated);
   const auto line = static_cast<double>(storing);
   tolerated_ = is_on() ? std::min(tolerated_, line) : line;
-  if (!is_on() || (ahead(storing) == 0 && backlog <= harmless())) return;
+  if (ahead(storing) == 0 && !is_full(storing, backlog)) return;
   if (now - std::exchange(held_at_, now) > times_.lease) held_since_ = now;
 }
 
@@ -41,6 +41,10 @@ void IntakeBrake::note_stored() {
 double IntakeBrake::ahead(std::size_t storing) const {
   if (!is_on()) return 0;
   return std::max(0.0, static_cast<double>(storing) - std::max(tolerated_, harmless()));
+}
+
+bool IntakeBrake::is_full(std::size_t storing, double backlog) const {
+  return block_trains_ > 1 && is_on() && ahead(storing) + backlog > harmless();
 }
 
 double IntakeBrake::harmless() const {

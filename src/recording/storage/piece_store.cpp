@@ -7,7 +7,7 @@
 
 namespace trainline {
 
-void PieceStore::store(Piece piece, Done done, Duration linger) {
+void PieceStore::store(Piece piece, Done done) {
   if (!ration_(piece.info)) {
     // The disk has not failed, so the node is not stalled. As for a write, `done` comes later.
     last_failure_ = "its disk is full";
@@ -22,13 +22,7 @@ void PieceStore::store(Piece piece, Done done, Duration linger) {
   file.waiting.pieces.push_back(std::move(piece));
   file.waiting.done.push_back(std::move(done));
   file.waiting.since.push_back(host_.now());
-  if (linger == 0ns) {
-    file.due = true;
-    write_next(key);
-  } else if (!linger_until_) {
-    linger_until_ = host_.now() + linger;
-    host_.tick_within(linger);
-  }
+  write_next(key);
 }
 
 void PieceStore::withdraw(const PieceKey& key) {
@@ -57,18 +51,6 @@ void PieceStore::withdraw_trial() {
     }
   }
   for (const PieceKey& key : spare) withdraw(key);
-}
-
-Duration PieceStore::on_tick() {
-  if (!linger_until_) return Duration::max();
-  if (const Duration left = *linger_until_ - host_.now(); left > 0ns) return left;
-  linger_until_.reset();
-  for (auto& [key, file] : busy_) {
-    if (file.waiting.pieces.empty()) continue;
-    file.due = true;
-    write_next(key);
-  }
-  return Duration::max();
 }
 
 void PieceStore::note_failure(const std::exception_ptr& error, bool of_new_trains) {
@@ -140,11 +122,9 @@ void PieceStore::write_next(FileKey key) {
     busy_.erase(key);
     return;
   }
-  if (!file.due) return;
   file.writing_since = file.turn_since = host_.now();
   const auto batch = std::make_shared<Batch>(take_batch(file));
   file.oldest = batch->since.front();
-  file.due = !file.waiting.pieces.empty();
   host_.offload(
       Host::Pool::write, [batch, shelf = &shelf_] { shelf->store(batch->pieces); },
       [this, batch, key](const std::exception_ptr& error) {

@@ -25,14 +25,11 @@ class PieceStore {
   PieceStore(Host& host, Shelf& shelf, Ration ration, IsSealed is_sealed)
       : host_(host), shelf_(shelf), ration_(std::move(ration)), is_sealed_(std::move(is_sealed)) {}
 
-  // The piece may wait for as long as `linger`, so that more of them share its write.
-  void store(Piece piece, Done done, Duration linger = {});
+  void store(Piece piece, Done done);
   // Fails a piece that is still waiting for its write, since its sender has no more use for it.
   void withdraw(const PieceKey& key);
   // Likewise, all spare pieces of a trial. On a slow disk they would take it many seconds.
   void withdraw_trial();
-  // Writes the pieces that have lingered. Returns the time until it must be called again.
-  Duration on_tick();
   // Takes note of an error from any use of the disk. A protected file counts against the node
   // only if it keeps new trains from being stored.
   void note_failure(const std::exception_ptr& error, bool of_new_trains = false);
@@ -59,7 +56,6 @@ class PieceStore {
     std::optional<Instant> writing_since;
     Instant oldest{};      // When the first piece of that write came.
     Instant turn_since{};  // When that write began, or an earlier one last ended.
-    bool due = false;      // What waits is written as soon as the file is free.
     Batch waiting;
     WriteLimit limit;
   };
@@ -72,7 +68,6 @@ class PieceStore {
   Ration ration_;
   IsSealed is_sealed_;
   std::map<FileKey, File> busy_;
-  std::optional<Instant> linger_until_;  // One for all files, so that their acks share packets.
   Instant failed_at_{};
   Instant written_at_{};
   std::string last_failure_;

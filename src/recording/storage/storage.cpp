@@ -22,10 +22,6 @@ constexpr Duration kFailureRecursWithin = 12s;  // If it is what holds a repair 
 constexpr Duration kMeasureEvery = 500ms;
 constexpr Duration kProbeEvery = 5s;
 constexpr Duration kLongestProbe = 15s;  // It may have to wait for long reads.
-// At high train rates an fsync costs more than the piece that it is for. So pieces linger, if that
-// lets at least this many trains share one.
-constexpr Duration kLinger = 30ms;
-constexpr int kFewestToLingerFor = 4;
 
 std::size_t least_slice(const NetworkConfig& network) {
   return network.port_queue_bytes == 0 ? 128 << 10 : network.port_queue_bytes / 2;
@@ -194,7 +190,6 @@ Duration Storage::on_tick() {
 }
 
 Duration Storage::tick() {
-  const Duration until_write = store_.on_tick();
   measure_room();
   probe_disk();
   tell_senders_of_room();
@@ -211,7 +206,7 @@ Duration Storage::tick() {
   if (!may_act()) {
     reconciler_.wind_down();
     must_check_everything_ = true;
-    return std::min(until_write, kTick);
+    return kTick;
   }
   if (std::exchange(must_check_everything_, false)) {
     reconciler_.check_everything();
@@ -220,8 +215,8 @@ Duration Storage::tick() {
   reconciler_.advance();
   if (reconciler_.is_working()) return kBusyTick;
   if (!receiver_.is_idle() || !rebuilder_.is_idle() || !server_.is_idle())
-    return std::min(until_write, kTick);
-  return std::min({until_write, mirror_.rest(), std::max(reconciler_.rest(), kTick)});
+    return kTick;
+  return std::min(mirror_.rest(), std::max(reconciler_.rest(), kTick));
 }
 
 void Storage::describe(nlohmann::json& status) {
@@ -343,10 +338,6 @@ void Storage::take(NodeId builder, Piece piece) {
     return;
   }
   spare_.note_beam(piece.bytes.size());
-  const Duration linger = std::min(kLinger, config_.recovery.takeover / 10);
-  const bool lingers = is_track(key.range.run) &&
-                       config_.detector.beat.period * kFewestToLingerFor <= linger &&
-                       receiver_.reserved_bytes() < config_.hall.storage_memory_bytes / 2;
   store_.store(
       std::move(piece),
       [this, builder, key](bool fsynced) {
@@ -356,8 +347,7 @@ void Storage::take(NodeId builder, Piece piece) {
         });
         on_stored(key);
         server_.resume();
-      },
-      lingers ? linger : 0ns);
+      });
 }
 
 bool Storage::wants_import(const PieceKey& key) const {
