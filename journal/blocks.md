@@ -1,6 +1,6 @@
 # Blocks of trains
 
-**State: built for the detector's trains, and turned on by `hall.block_trains`. Dark runs and sources' trains travel singly.**
+**State: the default above 40 Hz, also for dark runs.**
 
 ## The problem
 
@@ -139,15 +139,44 @@ A model that had not written the code ran blocks of 8 to 4,096 on real processes
 | One front-end | 81%, three times | 25% | 36%, 37% | 33%, 33% | 83% |
 | All three builders | 68%, 61% | | 37%, 41% | | 80% |
 
-The link was busy, but the front-end sent 35 MB for 14 MB of complete trains. The cause was not found. The guess is that `choose_victim` sheds blocks whose bytes are on their way. Blocks also switch `newest_go_first` off.
+The link was busy, but the front-end sent 35 MB for 14 MB of complete trains. [The cause](#making-blocks-the-default) was not in the protocol.
 
 It also found that a late tuning cost results, that a stream's worker kept the rest of its block, and that a train was said to have lost a module that it had lacked. All three are mended. Of about 25 older tests that it ran with `--profile blocks`, five assume 10 Hz or single trains.
 
+## Making blocks the default
+
+**The slow links were a bug of the sockets.** The guess had been that the buffer shed blocks whose bytes were on their way. A log of the pulls showed that builders asked for the same bytes again and again, from the start of a frame, because its checksum had failed. The frames of a small block were copied together for one message, and that copy was passed to the kernel by `vmsplice`. It was then freed, and the next message overwrote it while it waited for the link. A fast link had sent it by then, and a single train's frames stay in the buffer. So neither those nor the simulator could show it.
+
+The outbox now splices only memory that something else still holds, and a builder logs a fragment that came damaged. With blocks of 32, in one run each:
+
+| Capped | Before | After | Singly |
+|---|---|---|---|
+| One front-end | 42% | 83% | 81% |
+| All three builders | 36% | 78% | 61% to 68% |
+
+**A cell is shorter if it would be large**: at most 32 MiB for a module, where the fixed cost is under a hundredth, and at most an eighth of any node's memory. So a configuration whose memory held a train still starts.
+
+**A train now waits up to 70 ms for its block, and not 40.** A cell lasts 25 to 50 ms, and trains are read out in groups of 16 ms. At 1.3 kHz every cell would have been cut in two. This was found by reckoning.
+
+**Dark runs** needed one change. The node that computes constants cuts each train's frames out of its block, so the rest of the calibration still sees single trains.
+
+**Slow readouts left half of the trains partial**, at 1.3 times their capacity. Front-ends skip the same trains only once a builder has told them of the overload. A single train that one of them had skipped was shed, which told them. A block with a few gaps is not shed, and was stored before its claim was renewed. A builder now claims a block again as soon as most front-ends are pressed.
+
+With simulated ports as the limit, and blocks of 8 at 250 Hz, the complete trains were this share of the capacity, in one seed each:
+
+| Ports of | 1.3 times | 2 times | 4 times |
+|---|---|---|---|
+| Front-ends | 95% | 95% | 91% |
+| Builders | 96% | 95% | 89% |
+| Storage | 97% | 94% | 93% |
+
+**The model of slow processors had to change.** It charged only for the protocol and for each message. With blocks that left out nearly all of the real work, which goes by bytes, and gave a processor so slow that ticks took most of it. Overloaded builders saved 40% of their capacity there. It now charges for bytes as they arrive. Charging them as they were granted made a storage node sleep for a third of a second at a time, and be taken for silent.
+
+Bunches, the anteroom, the board's windows, partial sweeps, `IndexedMap`, `TrainSet` and lingering writes are gone. Bundles stay for the repair of kilohertz runs of earlier releases, and crowds of verdicts for halls with many sources.
+
 ## Not settled
 
-- The slow links above, which must be mended before blocks become the default.
 - 40 kHz on 12 cores leaves 17 µs for a module's train in the whole hall, and a front-end alone takes 19. Its loop has no single hot spot. The largest parts are handing on encoded trains, collecting read ones, and applying verdicts that have a result for each train. These would have to work by the group or the block.
 - With single triggers in a hall for 40 kHz, a range of 64 cells can have 65,536 verdicts, which stay in the catalog until it is sealed. Ranges must also end by time, or by their number of verdicts.
 - Sources' trains travel singly. A source's program is its own front-end and builder, so its cuts would have no rival.
-- Bunches and the anteroom remain for single trains. A hall with blocks has neither, also in its dark runs.
 - With counters and no timestamps, some seeds of `--blocks --triggers` fail, and blocks are not the cause. Of 500 harmless stories of that kind, 5 cost a train with blocks and 5 without. A train took over 0.5 s in 62 with blocks (at most 1.29 s) and in 76 without (1.74 s). It waits to be told from a missed trigger, in `frontend/readout/lags.cpp` and `sources/burst_phase.cpp`. Capping the first wait at 0.35 s left 27 such stories, and would break the promise that a lag of two fifths of `buffer_s` costs nothing.
