@@ -172,6 +172,16 @@ With simulated ports as the limit, and blocks of 8 at 250 Hz, the complete train
 
 **The model of slow processors had to change.** It charged only for the protocol and for each message. With blocks that left out nearly all of the real work, which goes by bytes, and gave a processor so slow that ticks took most of it. Overloaded builders saved 40% of their capacity there. It now charges for bytes as they arrive. Charging them as they were granted made a storage node sleep for a third of a second at a time, and be taken for silent.
 
+A builder with ample memory then still saved only 60% of its capacity, with two seconds of blocks in its queues. While its loop is saturated, it now takes no more than eight. That came together with the charge on arrival, and I did not measure the two apart.
+
+| Processors of | 1.3 times | 2 times | 4 times |
+|---|---|---|---|
+| Front-ends | 94% | 90% | **76%** |
+| Builders | 98% | 98% | 98% |
+| Storage | 96% | 97% | 96% |
+
+Real processes, with four modules at 10 kHz, lost none of 100,000 trains when a builder, a storage node and the leading control node were killed. The slowest took 0.69 s. After a pause of all builders for 3.5 s at 8 kHz, 64 trains of the next 28 ms were not complete. Probably the whole buffer was claimed at once, so that there was nothing to shed for them. Each was one run, at -O1 on a busy machine.
+
 Bunches, the anteroom, the board's windows, partial sweeps, `IndexedMap`, `TrainSet` and lingering writes are gone. Bundles stay for the repair of kilohertz runs of earlier releases, and crowds of verdicts for halls with many sources.
 
 ## Not settled

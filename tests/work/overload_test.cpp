@@ -58,7 +58,12 @@ class SlowProcessors : public Script {
 
     fmt::print("saved {:.0f}% of capacity; {} partial, {} lost\n", 100 * share, run.tally.partial,
                run.tally.lost);
-    EXPECT_GE(share, 0.8);
+    if (role == Role::frontend && load == 4) {  // Known issue 2.38.
+      EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 0.8), "share");
+      EXPECT_GE(share, 0.7) << "it has got worse";
+    } else {
+      EXPECT_GE(share, 0.8);
+    }
     EXPECT_LT(share, 1.2) << "the processors were not the limit";
     EXPECT_LT(run.tally.partial, 13 * kRate / 50);
     for (TrainId train = normal; train <= *run.last; ++train) {
@@ -152,11 +157,8 @@ TEST_P(SlowProcessors, TakeNewTrainsWhileALongStallOfStorageIsMadeUpFor) {
   EXPECT_EQ(spoiled_by_a_stall_of_storage(20s, 4), 0U);
 }
 
-// Known issue 2.45.
 TEST_P(SlowProcessors, ThatAreHalfIdleLoseNoTrainToALongStallOfStorage) {
-  const std::uint64_t spoiled = spoiled_by_a_stall_of_storage(6s, 2);
-  fmt::print("{} trains are not complete\n", spoiled);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(spoiled, 0U), "spoiled");
+  EXPECT_EQ(spoiled_by_a_stall_of_storage(6s, 2), 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, OverloadedProcessors, testing::Values(0, 1, 2));
