@@ -29,10 +29,10 @@ struct Machine {
   Duration byte_time{};       // On its port, each way. Zero for no limit.
   Duration disk_byte_time{};  // For what it stores. Likewise.
 
-  Duration delayed_until{};  // When the last job that met `disk_delay` ends.
-  Duration jammed_until{};   // When what had queued at its slow or narrow port has passed.
-  bool lost_a_link = false;  // To a reset, since somebody last looked.
-  Duration busy_until{};     // When its processor will have done the work so far.
+  Duration delayed_until{};         // When the last job that met `disk_delay` ends.
+  Duration jammed_until{};          // When what had queued at its slow or narrow port has passed.
+  bool lost_a_link = false;         // To a reset, since somebody last looked.
+  Duration busy_until{};            // When its processor will have done the work so far.
   std::uint64_t payload_bytes = 0;  // That it has read, or that others have read from it.
   Duration writing_until{};
   std::int64_t unpaid_bytes = 0;  // Stored by a job that has yet to take the time for them.

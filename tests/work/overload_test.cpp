@@ -34,7 +34,8 @@ class SlowProcessors : public Script {
     for (const NodeId node : hall.config.nodes()) {
       if (std::ranges::count(roles, node.role) == 0) continue;
       hall.machine(node).compute_delay = 1ns;  // So the checker knows that it is slow.
-      processors_.push_back({node, work_of(hall, blocks, node) / 1.5 * factor, work_of(hall, blocks, node)});
+      processors_.push_back(
+          {node, work_of(hall, blocks, node) / 1.5 * factor, work_of(hall, blocks, node)});
     }
   }
 
@@ -117,7 +118,9 @@ class SlowProcessors : public Script {
   };
 
   double work_of(Hall& hall, const BlockCounter& blocks, NodeId node) {
-    return blocks.of(node) + kBlocksForAMessage * messages_[node] + kBlocksForAByte * byte_stands_for * static_cast<double>(hall.machine(node).payload_bytes);
+    return blocks.of(node) + kBlocksForAMessage * messages_[node] +
+           kBlocksForAByte * byte_stands_for *
+               static_cast<double>(hall.machine(node).payload_bytes);
   }
 
   std::vector<Processor> processors_;

@@ -29,7 +29,8 @@ class IntakeBrake {
 
   // How many of them go before a new train.
   [[nodiscard]] double ahead(std::size_t storing) const;
-  // More blocks in its queues would only add to the loop's work, and so must wait in the front-ends.
+  // More blocks in its queues would only add to the loop's work, and so must wait in the
+  // front-ends.
   [[nodiscard]] bool is_full(std::size_t storing, double backlog) const;
   // Trains have lately queued for the loop.
   [[nodiscard]] bool is_holding() const { return host_.now() - held_at_ < times_.lease; }

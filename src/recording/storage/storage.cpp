@@ -214,8 +214,7 @@ Duration Storage::tick() {
   for (const RangeKey range : disk_.take_ranges_to_move()) reconciler_.suspect(range);
   reconciler_.advance();
   if (reconciler_.is_working()) return kBusyTick;
-  if (!receiver_.is_idle() || !rebuilder_.is_idle() || !server_.is_idle())
-    return kTick;
+  if (!receiver_.is_idle() || !rebuilder_.is_idle() || !server_.is_idle()) return kTick;
   return std::min(mirror_.rest(), std::max(reconciler_.rest(), kTick));
 }
 
@@ -338,16 +337,14 @@ void Storage::take(NodeId builder, Piece piece) {
     return;
   }
   spare_.note_beam(piece.bytes.size());
-  store_.store(
-      std::move(piece),
-      [this, builder, key](bool fsynced) {
-        // If every copy of the catalog lost the run's start, nothing could decide its trains again.
-        guard_.copy().await_start_of(key.range.run, [this, builder, key, fsynced] {
-          host_.send(builder, PieceAck{key, fsynced});
-        });
-        on_stored(key);
-        server_.resume();
-      });
+  store_.store(std::move(piece), [this, builder, key](bool fsynced) {
+    // If every copy of the catalog lost the run's start, nothing could decide its trains again.
+    guard_.copy().await_start_of(key.range.run, [this, builder, key, fsynced] {
+      host_.send(builder, PieceAck{key, fsynced});
+    });
+    on_stored(key);
+    server_.resume();
+  });
 }
 
 bool Storage::wants_import(const PieceKey& key) const {
