@@ -128,6 +128,24 @@ TEST_P(Detectors, TheDeathOfABuilderAndOfAStorageNodeCostsNothing) {
   EXPECT_TRUE(reads_back(both.track));
 }
 
+TEST_P(Detectors, EachHasBlocksOfItsOwnLength) {
+  Plan fast = small_hall();
+  fast.config.detector.beat.period = 4ms;
+  Hall& hall = open(with_a_second_detector(fast));
+  const auto [run, track] = start_both(hall, {.trains = 500}, {.required = true});
+  hall.wait(world.random.between(200ms, 600ms));
+  suffer(crash(hall, kItsBuilder), 300ms);
+  suffer(crash(hall, kItsFrontend), 300ms);
+  rest();
+  EXPECT_GT(run.settings.block_trains, track.settings.block_trains);
+  EXPECT_TRUE(track.settings.has_blocks());
+  EXPECT_EQ(run.tally.complete, 500);
+  EXPECT_EQ(track.tally.complete + track.tally.partial, 250);
+  EXPECT_GT(track.tally.partial, 0);
+  EXPECT_EQ(run.lacking_required, track.tally.partial);
+  EXPECT_TRUE(reads_back(track));
+}
+
 TEST_P(Detectors, ATrainThatLacksARequiredOneIsPartialOnce) {
   Hall& hall = open(with_a_second_detector());
   const auto [run, track] = start_both(hall, {.trains = 80}, {.required = true});

@@ -48,6 +48,10 @@ Plan with_blocks(Plan plan) {
   if (hall.block_trains == 1 && !plan.travels_singly)
     hall.block_trains = block_trains_for(plan.config);
   hall.trains_per_file = in_whole_blocks(hall.trains_per_file, hall.block_trains);
+  for (FurtherDetector& it : plan.config.further) {
+    it.block_trains = block_trains_for({.hall = hall, .detector = it.detector});
+    it.trains_per_file = in_whole_blocks(it.trains_per_file, it.block_trains);
+  }
   return plan;
 }
 

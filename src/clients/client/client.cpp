@@ -102,6 +102,9 @@ RunSummary with_its_tracks(const Session& session, const Run& run) {
 RunSummary summarise(const Session& session, RunId id) {
   const Run& run = session.run(id);
   RunSummary summary = with_its_tracks(session, run);
+  for (const Run& track : summary.tracks) {
+    if (is_detector_track(track)) summary.detectors.push_back(summarise(session, track.id));
+  }
   const Run* dark = run.settings.dark ? &run : session.catalog().find(run.settings.dark_run);
   if (dark == nullptr || !dark->has_constants()) return summary;
   summary.constants = report_constants(session.catalog(), *dark);

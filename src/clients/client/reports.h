@@ -30,6 +30,7 @@ struct RunSummary {
   std::optional<ConstantsReport> constants;
   std::string why_gains_misfit;
   std::vector<Run> tracks;
+  std::vector<RunSummary> detectors;  // Those of the tracks that are further detectors'.
 };
 
 struct FetchOptions {

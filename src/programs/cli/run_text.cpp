@@ -160,7 +160,7 @@ std::vector<std::string> warnings(const RunSummary& summary) {
   const Run& run = summary.run;
   std::vector<std::string> lines;
   if (std::string damage = damage_warning(run); !damage.empty()) lines.push_back(std::move(damage));
-  if (const auto why = text_of(run.end_cause).sentence; !why.empty()) lines.emplace_back(why);
+  if (const auto why = text_of(run.end_cause).sentence; !why.empty() && !is_track(run.id)) lines.emplace_back(why);
   if (has_unverified_trains(run.settings)) {
     lines.emplace_back(
         "Its trains are unverified: with neither train IDs nor timestamps, a module that missed a "
@@ -211,6 +211,11 @@ std::vector<std::string> warnings(const RunSummary& summary) {
   if (summary.constants) {
     std::ranges::copy(constants_warnings(*summary.constants, run.settings.dark),
                       std::back_inserter(lines));
+  }
+  for (const RunSummary& own : summary.detectors) {
+    for (const std::string& line : warnings(own)) {
+      lines.push_back(fmt::format("{}: {}", own.run.settings.detector_name, line));
+    }
   }
   return lines;
 }
@@ -286,7 +291,7 @@ std::vector<std::string> source_lines(const RunSummary& summary) {
       lines.push_back(fmt::format("  {}: it ended early ({})", cut, text_of(track.end_cause).name));
     }
     lines.push_back("  " + processing_text(track.settings));
-    for (const std::string& line : hit_lines(track)) lines.push_back("  " + line);
+    for (const std::string& line : hit_lines(track)) lines.push_back("  hits: " + line);
   }
   return lines;
 }

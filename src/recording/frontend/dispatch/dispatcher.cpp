@@ -39,7 +39,7 @@ constexpr std::array<std::pair<Plight, Purpose>, 7> kOrderOfService{{
 
 using Group = FragmentIndex::Group;
 
-std::string name_of(unsigned builder) { return node_name(builder_node(builder)); }
+std::string name_of(const Host& host, unsigned builder) { return host.name_of(builder_node(builder)); }
 
 // It has fewer modules than a stored one. Were the next begun before it ends, the fragment might
 // always have a claimant, and never be left for the coordinator to adopt its train.
@@ -55,10 +55,10 @@ int excess_tries(const Fragment& fragment) {
 }
 
 // Why each of the fragment's builders is not enough.
-std::string shortcomings(const Fragment& fragment, const Rivals& rivals, Instant now) {
+std::string shortcomings(const Host& host, const Fragment& fragment, const Rivals& rivals, Instant now) {
   std::string text = fragment.search.setback;
   for (const auto& [builder, claimant] : fragment.claimants) {
-    text += fmt::format("{}{} ", text.empty() ? "" : ", and ", name_of(builder));
+    text += fmt::format("{}{} ", text.empty() ? "" : ", and ", name_of(host, builder));
     if (claimant.silent) {
       text += "was silent";
     } else if (claimant.claim.stage == Claim::Stage::overdue) {
@@ -196,7 +196,7 @@ void Dispatcher::on_stored(unsigned builder, const Claim& claim, Fragment& fragm
   }
   if (claim.need != Claim::Need::held) return;
   fragment.stored = true;
-  fragment.search.setback = name_of(builder) + " had stored it, but no verdict came";
+  fragment.search.setback = name_of(host_, builder) + " had stored it, but no verdict came";
   fragment.search.resume_at = host_.now() + times_.lease + host_.usual_lag();
   for (Claimant& other : fragment.claimants | std::views::values) {
     other.superseded = other.claim.modules() <= claim.whole;
@@ -282,7 +282,7 @@ void Dispatcher::on_link(unsigned builder, bool up) {
     if (was_offered) fragment.search.offered_to.reset();
     if (fragment.claimants.erase(builder) == 0 && !was_offered) continue;
     if (reach_.can_blame_link(builder, board_.silence(builder))) fragment.lose_builder();
-    fragment.search.setback = fmt::format("the link to {} broke", name_of(builder));
+    fragment.search.setback = fmt::format("the link to {} broke", name_of(host_, builder));
     review_claims(train, fragment);
     buffer_.note_change(train, fragment);
   }
@@ -600,7 +600,7 @@ Dispatcher::Need Dispatcher::need_of(TrainKey train, Fragment& fragment) {
   if (search.offered_to) {
     const Duration lag = host_.lag_of(builder_node(*search.offered_to));
     if (now - search.offered_at <= longest_silence() + lag) return {};
-    search.setback = name_of(*search.offered_to) + " did not answer";
+    search.setback = name_of(host_, *search.offered_to) + " did not answer";
     board_.note_silence(*std::exchange(search.offered_to, std::nullopt));
   }
   if (now < search.resume_at) return {};
@@ -690,11 +690,11 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Purpose want) {
   }
   if (waits_for_module_0(train, fragment.search)) return true;
 
-  if (const std::string cause = shortcomings(fragment, all, now); !cause.empty()) {
+  if (const std::string cause = shortcomings(host_, fragment, all, now); !cause.empty()) {
     ++(want == Purpose::copy ? copies_ : takeovers_);
     log_.note_incident(
         train, fmt::format("offered {}to {}, because {}", want == Purpose::copy ? "a copy " : "",
-                           name_of(choice->builder), cause));
+                           name_of(host_, choice->builder), cause));
   }
   check(!fragment.search.offered_to, "a fragment has one open offer at a time");
   check(!fragment.claimants.contains(choice->builder), "a builder has one attempt at a train");
