@@ -11,6 +11,9 @@ A track, as for [programs' sources](further-sources.md), but with the detector's
 One rule of tracks had to go. A program's track decides a train only after its run has, which would let a dead main detector hold up all others.
 Instead, a stop never ends the run before a train that any of its detectors has decided.
 
+That had a flaw, found by reading. If the main detector fell silent while another got to the run's last train, the stop for silence could lower nothing, so it had no effect, and the run stayed open.
+Such a stop now records its cause all the same, which is what lets the main detector's trains be called lost.
+
 ## Telling detectors apart
 
 | Option | Result |

@@ -48,9 +48,8 @@ def true_frames(hall, train):
 def test_two_detectors_have_their_own_constants_and_tuning_and_share_one_folder(rig, tmp_path):
     geometry = "[sources.geometry]\ndistance_mm = 120\nwavelength_angstrom = 1.3\n"
     hall = start(rig, ITS_KEYS + 'source = "synthetic"\n' + geometry)
-    (warning,) = science.record(hall, 8, "--dark")["warnings"]
-    assert warning.startswith(SECOND)
-    assert "only 4 trains" in warning
+    warnings = science.record(hall, 8, "--dark")["warnings"]
+    assert any(it.startswith(SECOND) and "only 4 trains" in it for it in warnings)
     dark = science.record(hall, 20, "--dark")
     assert hall.cli("constants", "show", "--detector", SECOND).one()["dark_run"] == dark["run"]
     hall.cli("constants", "use", dark["run"], "--detector", SECOND).ok()
