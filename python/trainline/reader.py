@@ -74,7 +74,7 @@ class FetchedRun:
             own = self.detectors[name] = FetchedRun(folder, threads, partial=True, _track=track)
             is_fetched = is_fetched and own._reader.standing()[1]
             gaps += [f"{name}: {it}" for it in own.gaps]
-        self.gaps = tuple(gaps)
+        self.gaps: tuple[str, ...] = tuple(gaps)
         """A sentence for each stretch of trains whose files are missing or damaged."""
         self.complete = bool(is_fetched) and not gaps
         """Whether the folder is known to hold all that its fetch was asked for."""
