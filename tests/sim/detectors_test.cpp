@@ -94,6 +94,7 @@ TEST_P(Detectors, ADeadFurtherOneDelaysNoTrainAndNoStart) {
   const Duration asked = world.now();
   const Both both = start_both(hall, {.trains = 40});
   EXPECT_LT(world.now() - asked, 1s);
+  until_trigger(both.run.first);  // The coordinator may hear of the run after the client.
   EXPECT_THAT(warnings(Role::control), testing::HasSubstr("frontend-1001 is silent"));
   finish(both);
   EXPECT_EQ(tally_with_required(both.run).complete, 40);

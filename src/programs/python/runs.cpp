@@ -55,12 +55,17 @@ RunSummary start(const Config& config, std::optional<std::uint64_t> trains, bool
 
 void ledger(const Config& config, std::uint32_t run, bool follow,
             const std::function<void(py::list)>& sink, std::function<bool()> cancelled) {
-  interruptible(config, std::move(cancelled))
-      .ledger(RunId{run}, follow,
+  const Client client = interruptible(config, std::move(cancelled));
+  std::vector<SourceLedger> sources;
+  if (!follow && client.summary(RunId{run}).run.settings.required) {
+    sources = client.source_ledgers(RunId{run});
+  }
+  client.ledger(RunId{run}, follow,
               [&](const RunSettings& settings, std::span<const LedgerRow> found) {
                 const WithoutGil::Interlude acquire;
                 py::list rows;
-                for (const LedgerRow& entry : found) {
+                for (const LedgerRow& own : found) {
+const LedgerRow entry = with_required(own, sources);
                   const ModuleSet missing = ModuleSet::first(settings.shape.modules) - entry.good();
                   rows.append(py::make_tuple(
                       raw(entry.train), outcome_name(entry), py::tuple(py::cast(missing.members())),

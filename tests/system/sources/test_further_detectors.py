@@ -113,7 +113,10 @@ def test_a_train_that_lacks_a_required_detector_is_partial(rig):
     _, summary = hall.cli("run", "start", "--trains", 10, "--wait").ok().lines()
     assert (summary["complete"], summary["partial"], summary["lost"]) == (5, 5, 0)
     assert summary["sources"][SECOND]["missing_by_module"] == [0, 5]
-    for row in hall.cli("ledger", summary["run"]).lines():
+    rows = hall.cli("ledger", summary["run"]).lines()
+    run = trainline.connect(hall.cli.config).run(summary["run"])
+    assert [it.outcome for it in run.ledger()] == [it["outcome"] for it in rows]
+    for row in rows:
         is_due = row["train_id"] % 2 == 0
         assert row["outcome"] == ("partial" if is_due else "complete")
         assert row["sources"][SECOND].get("missing_modules") == ([1] if is_due else None)
