@@ -160,7 +160,8 @@ std::vector<std::string> warnings(const RunSummary& summary) {
   const Run& run = summary.run;
   std::vector<std::string> lines;
   if (std::string damage = damage_warning(run); !damage.empty()) lines.push_back(std::move(damage));
-  if (const auto why = text_of(run.end_cause).sentence; !why.empty() && !is_track(run.id)) lines.emplace_back(why);
+  if (const auto why = text_of(run.end_cause).sentence; !why.empty() && !is_track(run.id))
+    lines.emplace_back(why);
   if (has_unverified_trains(run.settings)) {
     lines.emplace_back(
         "Its trains are unverified: with neither train IDs nor timestamps, a module that missed a "

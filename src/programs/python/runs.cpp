@@ -60,20 +60,20 @@ void ledger(const Config& config, std::uint32_t run, bool follow,
   if (!follow && client.summary(RunId{run}).run.settings.required) {
     sources = client.source_ledgers(RunId{run});
   }
-  client.ledger(RunId{run}, follow,
-              [&](const RunSettings& settings, std::span<const LedgerRow> found) {
-                const WithoutGil::Interlude acquire;
-                py::list rows;
-                for (const LedgerRow& own : found) {
-const LedgerRow entry = with_required(own, sources);
-                  const ModuleSet missing = ModuleSet::first(settings.shape.modules) - entry.good();
-                  rows.append(py::make_tuple(
-                      raw(entry.train), outcome_name(entry), py::tuple(py::cast(missing.members())),
-                      explain(entry), entry.saved() ? entry.frames : 0,
-                      to_seconds(trigger_time(settings, entry)), to_seconds(entry.decided_at)));
-                }
-                sink(rows);
-              });
+  client.ledger(
+      RunId{run}, follow, [&](const RunSettings& settings, std::span<const LedgerRow> found) {
+        const WithoutGil::Interlude acquire;
+        py::list rows;
+        for (const LedgerRow& own : found) {
+          const LedgerRow entry = with_required(own, sources);
+          const ModuleSet missing = ModuleSet::first(settings.shape.modules) - entry.good();
+          rows.append(py::make_tuple(
+              raw(entry.train), outcome_name(entry), py::tuple(py::cast(missing.members())),
+              explain(entry), entry.saved() ? entry.frames : 0,
+              to_seconds(trigger_time(settings, entry)), to_seconds(entry.decided_at)));
+        }
+        sink(rows);
+      });
 }
 
 std::pair<std::vector<std::string>, std::vector<std::string>> fetch(

@@ -39,7 +39,9 @@ constexpr std::array<std::pair<Plight, Purpose>, 7> kOrderOfService{{
 
 using Group = FragmentIndex::Group;
 
-std::string name_of(const Host& host, unsigned builder) { return host.name_of(builder_node(builder)); }
+std::string name_of(const Host& host, unsigned builder) {
+  return host.name_of(builder_node(builder));
+}
 
 // It has fewer modules than a stored one. Were the next begun before it ends, the fragment might
 // always have a claimant, and never be left for the coordinator to adopt its train.
@@ -55,7 +57,8 @@ int excess_tries(const Fragment& fragment) {
 }
 
 // Why each of the fragment's builders is not enough.
-std::string shortcomings(const Host& host, const Fragment& fragment, const Rivals& rivals, Instant now) {
+std::string shortcomings(const Host& host, const Fragment& fragment, const Rivals& rivals,
+                         Instant now) {
   std::string text = fragment.search.setback;
   for (const auto& [builder, claimant] : fragment.claimants) {
     text += fmt::format("{}{} ", text.empty() ? "" : ", and ", name_of(host, builder));
