@@ -37,13 +37,26 @@ So the front-end keeps the raw frames of its newest `buffer_s` of trains until t
 
 | Further fault | Lost | Hits kept | Unjudged: kept; shed | Of the raw bytes outside bursts: from front-ends; to storage | Attempts a train | Slowest (s) |
 |---|---|---|---|---|---|---|
-| None | 0 | 974 of 974 | 0; 0 | 5.6%; 4.3% | 1.19 | 15.0 |
-| A front-end, for 5 s | 0, and 52 partial | All | 997; 0 | 7.8%; 4.5%, of the complete trains | 1.46 | 33.7 |
-| All control nodes, for 10 s | 0 | All | 1,577; 0 | 29%; 26% | 1.42 | 36.1 |
+| None | 0 | 968 of 968 | 0; 0 | 5.5%; 4.2% | 1.23 | 15.1 |
+| A front-end, for 5 s | 0, and 51 partial | All | 977; 0 | 7.4%; 4.4%, of the complete trains | 1.41 | 37.5 |
+| All control nodes, for 10 s | 0 | All | 1,665; 0 | 29%; 27% | 1.37 | 40.7 |
+
+The buffers take up faults of that length. With 24 modules and faults of 40 s, before the last two changes below, 1,350 frames were shed without a front-end and 931 without control nodes. No train and no hit was lost.
+
+On real processes, 16 front-ends, 32 builders and 16 storage nodes each had a link capped at 60% of a module's raw rate. They took 301 trains of 40 frames of 32 × 64 pixels of the scene `crystals`, with one burst, two killed builders and two tunings. The build was at -O1, and the machine's load was 50 on 32 cores.
+All trains were complete, all 937 hits were kept, and all 12,040 decisions equalled the NumPy model's. Front-ends sent 9.3% of the raw bytes, the burst included, and 5.3% were stored.
 
 ## Wrong guesses, and what is left
 
 - The first run at full size lost 25 trains. Its buffers held only 2 s of raw frames, since the simulator's machines have no memory unless a plan gives them some. A train of a burst needs 4.8 s to enter a builder, and its blanks stay in the buffers for all that time. So the veto saves links, but no buffer.
 - Pieces leave for storage only when all modules are in, so a train takes twice its W. Passing them on as they come would need a decision that is final earlier.
-- A fifth of the trains had a second attempt with only two builders lost. The cause was not traced. The guess is that front-ends judge a burst's trains by the usual times of trains that are twelve times smaller.
+- A fifth of the trains have a second attempt. Front-ends judge a burst's trains by the usual times of trains that are twelve times smaller, and so race and copy them. Three changes were tried, of which the last two stay:
+
+| Change | Simulated, 24 modules: attempts; slowest (s) | Real: sent for each byte stored |
+|---|---|---|
+| None | 1.21 to 1.25; 6.8 to 7.4 | 1.97, 2.06 |
+| The two below, and summaries do not count in a builder's measure of its speed | 1.29 to 1.35; 9.4 to 12.8 | 1.72, 1.43 |
+| A promise allows for all frames until the choice, and a copy is timed by the bytes that its leader pulled | 1.11 to 1.26; 7.2 to 7.4 | 1.75 |
+
+  The real runs differ in length and load, so that column shows little. Round trips make builders quote up to ten times their true time. But without summaries' times, builders that had seen only blanks seemed quick, and drew the races.
 - A source cannot veto yet.
