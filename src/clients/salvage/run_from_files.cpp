@@ -124,6 +124,8 @@ DescribedRun run_from_files(const FoundRun& found, StoredPieces& pieces) {
         "catalog has it. Add a folder with the hall's file catalog-*");
   }
   Run& run = described->run;
+  // Its files do not have its ID, and any will do for a catalog that has no other.
+  if (is_track(run.id) && !run.settings.source) run.settings.shape.detector = DetectorId{1};
   if (run.settings.pulses.empty()) run.settings.pulses = pieces.pulses();
   run.first = found.label ? found.label->first : first_train(run.settings, pieces);
   run.uid = found.label ? found.label->run : run_uid(run.id, 0, run.first);

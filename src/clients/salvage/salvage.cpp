@@ -156,6 +156,8 @@ class RunSalvage {
     if (!run_.settings.needs_constants()) return;
     Run dark{.id = run_.settings.dark_run, .settings = run_.settings, .first = run_.first};
     dark.settings.dark = true;
+    // Only imported constants of a further detector are a run of their own.
+    dark.settings.imported = is_track(run_.id) && !is_track(dark.id);
     dark_ = without_trains(dark);
     const auto& crcs = described.constants_crcs;
     dark_->uid = run_uid(dark.id, crcs.begin()->second, {});

@@ -102,9 +102,12 @@ def test_two_detectors_have_their_own_constants_and_tuning_and_share_one_folder(
     hall.cli("down").ok()
     stores = [hall.folders[node] for node in hall.spec.nodes("storage")]
     shutil.rmtree(stores.pop())
-    hall.cli("salvage", *stores, "--to", tmp_path / "salvaged").ok()
-    salvaged = trainline.open_run(tmp_path / "salvaged" / f"r{run['run']:04}")
-    assert np.array_equal(salvaged.frames(due[-1], detector=SECOND), expected)
+    for name in ("with_catalog", "without"):
+        hall.cli("salvage", *stores, "--to", tmp_path / name).ok()
+        salvaged = trainline.open_run(tmp_path / name / f"r{run['run']:04}")
+        assert np.array_equal(salvaged.frames(due[-1], detector=SECOND), expected)
+        for copy in [copy for store in stores for copy in store.glob("catalog*")]:
+            copy.unlink()
 
 
 def test_a_train_that_lacks_a_required_detector_is_partial(rig):
