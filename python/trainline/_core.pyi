@@ -154,6 +154,7 @@ class TrainStream:
         max_lag: float,
         threads: int,
         timeout: float,
+        sources: list[str] | None,
         /,
     ) -> None: ...
     def await_joining(self, timeout: float, /) -> bool: ...

@@ -221,14 +221,17 @@ class Hall:
         *,
         max_lag: float = 3,
         threads: int | None = None,
+        sources: Literal["all"] | Iterable[str] = (),
     ) -> Stream:
         """The trains that are triggered from now on, calibrated, as each is saved.
 
         The streams that name one `group` share the trains. `frames` is "all", "hits" or pulse IDs.
         A train that nobody has asked for within `max_lag` seconds is skipped, and counted.
         By default it decodes on all CPUs.
+        Each train waits for `sources`, which are "all" or names of the `[[sources]]`.
         """
-        return Stream(self._config, group, frames, max_lag, threads, self.timeout)
+        chosen = None if isinstance(sources, str) and sources == "all" else _names(sources)
+        return Stream(self._config, group, frames, max_lag, threads, self.timeout, chosen)
 
     def _ipython_key_completions_(self) -> list[str]:
         return [name for name, _ in self._core.find(["*"])]

@@ -33,6 +33,13 @@ def _no_value(dtype: np.dtype[Any]) -> float:
     return np.iinfo(dtype).min if dtype.kind == "i" else np.iinfo(dtype).max
 
 
+def arrays_of(specs: "_core._ArraySpecs", found: Iterable[bytearray]) -> dict[str, NDArray[Any]]:
+    return {
+        key: np.frombuffer(data, kind).reshape(shape)
+        for (key, kind, shape), data in zip(specs, found, strict=True)
+    }
+
+
 class FetchedRun:
     """The trains that a folder had when it was opened. Several threads may use it at once, and it
     can be pickled for other processes."""
@@ -223,10 +230,7 @@ class FetchedRun:
         found = reader.read(train) if reader else []
         if not found:
             raise Failed(f"{self.folder} has lost train {train} of {source}")
-        return {
-            key: np.frombuffer(data, kind).reshape(shape)
-            for (key, kind, shape), data in zip(specs, found, strict=True)
-        }
+        return arrays_of(specs, found)
 
     def positions(self, train: int) -> tuple[int, ...]:
         """Each stored frame's position in its train. They have gaps if the run kept only hits."""

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from . import _core
 from .errors import Invalid
+from .reader import arrays_of
 from .subscription import POLL_S
 
 Frames = Literal["all", "hits"] | Iterable[int]
@@ -42,6 +43,10 @@ class Train:
     """If the run integrates: I(q) as (frames, bins), for all frames, whether in `data` or not."""
     q: NDArray[np.float64] | None = field(default=None, repr=False)
     """The middles of those bins, in 1/Å."""
+    sources: dict[str, Any] = field(default_factory=dict, repr=False)
+    """Of those that the stream asked for: a source's arrays by key, or a detector's photons."""
+    missing_sources: dict[str, str] = field(default_factory=dict)
+    """Those of them that are due for this train and are not there, each with the reason."""
 
 
 class Stream:
@@ -55,6 +60,7 @@ class Stream:
         max_lag: float,
         threads: int | None,
         timeout: float,
+        sources: list[str] | None,
     ) -> None:
         if not isinstance(group, str | None):
             raise Invalid(f"a group's name is text, not {group!r}")
@@ -65,7 +71,7 @@ class Stream:
         self._by_thread = threading.local()
         threads = threads or len(os.sched_getaffinity(0))
         self._core = _core.TrainStream(
-            config, group, *_selection(frames), max_lag, threads, timeout
+            config, group, *_selection(frames), max_lag, threads, timeout, sources
         )
         while not self._core.await_joining(POLL_S):
             pass
@@ -81,14 +87,13 @@ class Stream:
             unread.extend(filter(None, map(self._core.next, [wait])))
             if not unread and (self._closed or time.monotonic() >= deadline):
                 return None
-        *found, curves, q = unread[0]
+        *found, curves, q, sources = unread[0]
         train, run, triggered_at, pixels, shape, positions, pulses, missing, values, skipped = found
-        data = np.frombuffer(pixels, np.float32) if shape[0] else np.empty(0, np.float32)
         result = Train(
             id=train,
             run=run,
             triggered_at=triggered_at,
-            data=data.reshape(shape),
+            data=_photons(pixels, shape),
             positions=np.array(positions, np.int64),
             pulses=np.array(pulses, np.int64),
             missing_modules=tuple(missing),
@@ -96,6 +101,8 @@ class Stream:
             skipped=skipped,
             iq=np.frombuffer(curves, np.float32).reshape(-1, len(q)) if q else None,
             q=np.array(q) if q else None,
+            sources={name: _contents(*rest) for name, why, *rest in sources if not why},
+            missing_sources={name: why for name, why, *_ in sources if why},
         )
         del unread[0]
         return result
@@ -138,6 +145,17 @@ class Stream:
         group = "" if self.group is None else f" of group {self.group!r}"
         closed = " (closed)" * self._closed
         return f"<Stream{group}: {self.taken} trains taken, {self.skipped} skipped{closed}>"
+
+
+def _photons(pixels: Any, shape: tuple[int, ...]) -> NDArray[np.float32]:
+    flat = np.frombuffer(pixels, np.float32) if shape[0] else np.empty(0, np.float32)
+    return flat.reshape(shape)
+
+
+def _contents(
+    specs: "_core._ArraySpecs", arrays: list[bytearray], pixels: Any, shape: tuple[int, ...]
+) -> Any:
+    return arrays_of(specs, arrays) if specs else _photons(pixels, shape)
 
 
 def _with_unknown(values: dict[str, Any]) -> dict[str, Any]:

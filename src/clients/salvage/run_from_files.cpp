@@ -7,6 +7,7 @@
 #include "catalog/ledger_encoding.h"
 #include "catalog/ledger_row.h"
 #include "files/hdf5.h"
+#include "files/layout/curve_table.h"
 #include "files/layout/plain_frames.h"
 
 namespace trainline {
@@ -51,6 +52,7 @@ void read_hdf5(const std::filesystem::path& path, RunSettings& settings) {
         static_cast<std::uint16_t>(hdf5::number_attribute(file, "ceiling_adu"));
   }
   read_plain_format(file, settings.shape, settings.series);
+  settings.integration = read_binning(file);
   settings.gains_misfit = H5Aexists(file, "gains_misfit") > 0;
   if (H5Aexists(file, "also_keep") > 0) {
     settings.audited_per_million = per_million_of(hdf5::number_attribute(file, "also_keep"));

@@ -75,6 +75,7 @@ Duration StreamWorker::on_tick() {
   session_.on_tick();
   feed_.on_tick();
   constants_.on_tick(job_ ? job_->dark : RunId{});
+  sources_.on_tick();
   values_until_ = devices_.has_devices() ? devices_.advance(hall_time()) : WallTime::max();
   if (!seat_ && is_prepared()) seat_.emplace(host_, config_, *options_.group, options_.max_lag);
   if (seat_) seat_->on_tick();
@@ -147,6 +148,7 @@ void StreamWorker::advance() {
     return;
   }
   if (!job_) begin(*run, *dealt);
+  if (job_->phase < Job::Phase::rendered) sources_.advance();
   if (job_->phase == Job::Phase::fetching) render(*run);
   if (job_->phase == Job::Phase::rendered) finish(*run);
   // Until it is taken, it goes to another worker if this one dies.
@@ -201,6 +203,7 @@ void StreamWorker::begin(const Run& run, const GroupSeat::Dealt& dealt) {
                                                     std::ranges::all_of(job_->trains, has_hits));
   job_->phase = can_select ? Job::Phase::fetching : Job::Phase::failed;
   fetcher_.begin(run.range_of(verdict.train), verdict, std::move(builders));
+  sources_.begin(run, job_->trains);
   host_.tick_within(kBusyTick);
 }
 
@@ -251,6 +254,9 @@ void StreamWorker::render(const Run& run) {
 
 void StreamWorker::finish(const Run& run) {
   if (values_until_ < job_->trains.back().train.triggered) return;
+  // The trains behind it have waited nearly as long, and would be skipped after `max_lag`.
+  if (!sources_.advance() && hall_time() < job_->saved_at + options_.max_lag * 4 / 5) return;
+  sources_.add_to(job_->trains);
   for (TrainRenderer::Order& order : job_->trains) {
     StreamedTrain& train = order.train;
     train.values = devices_.sample(run.settings.beat.from(Anchor{train.key.train, train.triggered}),

@@ -8,6 +8,7 @@
 #include "control/runs/reading_source.h"
 #include "live/live_feed.h"
 #include "protocol/constants/constants_loader.h"
+#include "stream/further_sources.h"
 #include "stream/group_seat.h"
 #include "stream/train_fetcher.h"
 #include "stream/train_renderer.h"
@@ -37,6 +38,7 @@ class StreamWorker final : public Node {
     session_.on_forked = [this] {
       constants_.forget_all();
       renderer_.reset();
+      sources_.forget_constants();
     };
   }
   // Only once it has joined.
@@ -101,6 +103,7 @@ class StreamWorker final : public Node {
   ConstantsLoader constants_;
   TrainFetcher fetcher_;
   ArrayPool arrays_;
+  FurtherSources sources_{session_, options_, cache_};
   bool has_memory_ = false;
   Instant born_ = host_.now();
   unsigned builders_ = 0;    // That are linked.

@@ -1,5 +1,6 @@
 #include <pybind11/stl.h>
 
+#include "python/array_specs.h"
 #include "python/bindings.h"
 #include "python/gil.h"
 #include "python/values.h"
@@ -19,6 +20,18 @@ py::dict values_of(const Readings& readings) {
   return devices;
 }
 
+py::list sources_of(const StreamedTrain& train) {
+  py::list sources;
+  for (const StreamedSource& it : train.sources) {
+    py::list arrays;
+    for (const Bytes& array : it.arrays) arrays.append(py::bytearray(array.text().data(), array.size()));
+    sources.append(py::make_tuple(
+        text(it.name), text(it.why_missing), array_specs({.arrays = it.specs}), arrays, it.pixels,
+        py::make_tuple(it.shape.frames, it.shape.modules, it.shape.rows, it.shape.cols)));
+  }
+  return sources;
+}
+
 py::object next(TrainStream& stream, double timeout) {
   std::optional<StreamedTrain> train = [&] {
     const WithoutGil release;
@@ -33,7 +46,7 @@ py::object next(TrainStream& stream, double timeout) {
       train->pulses, train->missing.members(), values_of(train->values), train->skipped,
       py::bytearray(reinterpret_cast<const char*>(train->curves.data()),
                     sizeof(float) * train->curves.size()),
-      q);
+      q, sources_of(*train));
 }
 
 }  // namespace
@@ -47,12 +60,12 @@ void bind_trains(py::module_& module) {
   py::class_<TrainStream>(module, "TrainStream")
       .def(py::init([](const Config& config, std::optional<std::string> group, bool only_hits,
                        std::optional<std::vector<std::uint32_t>> pulses, double max_lag,
-                       unsigned threads, double timeout) {
+                       unsigned threads, double timeout, std::optional<std::vector<std::string>> sources) {
         return std::make_unique<TrainStream>(config, StreamOptions{std::move(group),
                                                                    {only_hits, std::move(pulses)},
                                                                    span(max_lag),
                                                                    threads,
-                                                                   span(timeout)});
+                                                                   span(timeout), std::move(sources)});
       }))
       .def(
           "await_joining",

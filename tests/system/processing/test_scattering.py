@@ -100,6 +100,14 @@ def test_curves_outlast_the_first_module_and_a_storage_node(rig, tmp_path):
     curves = [fetched.iq(run["first_train"] + it) for it in range(5)]
     np.testing.assert_allclose(curves, true_curves(hall, run, constants, [0]), rtol=1e-5)
 
+    hall.kill_everything()
+    folders = [hall.folders[node] for node in hall.spec.nodes("storage")]
+    for copy in [copy for folder in folders for copy in folder.glob("catalog*")]:
+        copy.unlink()
+    hall.cli("salvage", *folders, "--to", tmp_path / "out").ok()
+    salvaged = trainline.open_run(tmp_path / f"out/r{run['run']:04}")
+    np.testing.assert_array_equal([salvaged.iq(it) for it in salvaged.trains], curves)
+
 
 @pytest.mark.parametrize(("pixel", "brightest"), [("int32", 10**6), ("float32", 0.25)])
 def test_a_counters_curves_have_all_its_photons(rig, tmp_path, pixel, brightest):

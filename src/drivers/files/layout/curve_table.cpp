@@ -21,12 +21,27 @@ void write_bins(hid_t file, const Binning& binning) {
   const hdf5::Handle group = hdf5::create_group(file, kIntegrationGroup);
   hdf5::write_array(group, "q", binning.middles());
   hdf5::set_attribute(group, "units", "1/angstrom");
-  hdf5::set_attribute(group, "q_min", binning.q_min);
-  hdf5::set_attribute(group, "q_max", binning.q_max);
-  if (binning.polarisation) hdf5::set_attribute(group, "polarisation", *binning.polarisation);
+  write_binning(group, binning);
 }
 
 }  // namespace
+
+void write_binning(hid_t object, const Binning& binning) {
+  hdf5::set_attribute(object, "q_min", binning.q_min);
+  hdf5::set_attribute(object, "q_max", binning.q_max);
+  hdf5::set_attribute(object, "q_bins", binning.bins);
+  if (binning.polarisation) hdf5::set_attribute(object, "polarisation", *binning.polarisation);
+}
+
+std::optional<Binning> read_binning(hid_t object) {
+  if (H5Aexists(object, "q_bins") <= 0) return std::nullopt;
+  Binning binning{hdf5::number_attribute(object, "q_min"), hdf5::number_attribute(object, "q_max"),
+                  static_cast<std::uint32_t>(hdf5::number_attribute(object, "q_bins"))};
+  if (H5Aexists(object, "polarisation") > 0) {
+    binning.polarisation = hdf5::number_attribute(object, "polarisation");
+  }
+  return binning;
+}
 
 std::string curves_path() { return fmt::format("INSTRUMENT/{}/frames/iq", kResultsSource); }
 

@@ -14,6 +14,10 @@ namespace trainline {
 inline constexpr const char* kIntegrationGroup = "INTEGRATION";  // It has `q`.
 std::string curves_path();
 
+// As attributes. The modules' files have them too, for `salvage`.
+void write_binning(hid_t object, const Binning& binning);
+std::optional<Binning> read_binning(hid_t object);
+
 // Keeps a run's I(q) until its table is written (docs/guide/scattering.md).
 class CurveTable : public SpillFile {
  public:

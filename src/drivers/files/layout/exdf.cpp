@@ -1,3 +1,4 @@
+#include "files/layout/curve_table.h"
 #include "files/layout/exdf.h"
 
 #include <fmt/format.h>
@@ -113,6 +114,7 @@ void write_attributes(hid_t root, const FileContents& contents) {
     hdf5::set_attribute(root, "checks_thresholds", 1U);
   }
   if (run.has_frame_notes()) hdf5::set_attribute(root, "also_keep", run.audited_percent());
+  if (run.integration) write_binning(root, *run.integration);
   write_plain_format(root, run.shape, run.series);
 }
 
