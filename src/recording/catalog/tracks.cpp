@@ -10,7 +10,7 @@ namespace trainline {
 namespace {
 
 // A source's block costs the hall as much as a module's, so it spans several of the run's cells.
-constexpr std::uint32_t kCellsInSourcesCell = 4;
+constexpr std::uint32_t kCellsInSourcesCell = 8;
 
 std::optional<TrainId> first_due(const Run& run, const SourceSpec& source) {
   for (std::uint32_t number = 0; number < source.step; ++number) {

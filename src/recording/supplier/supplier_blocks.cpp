@@ -11,7 +11,7 @@ namespace trainline {
 namespace {
 
 constexpr std::size_t kMostBlocksStoring = 256;
-// Longer than a cell takes at the configured rate, and yet it is saved within half a second.
+// It is then still saved within half a second.
 constexpr Duration kLongestWaitForBlock = 300ms;
 
 }  // namespace

@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 
 // A fetch that is replacing files needs two fsyncs.
 constexpr Duration kReplacingPatience = 10s;
+// Later ones are checked as they are read, so that a long run opens as fast as a short one.
+constexpr std::size_t kBatchesCheckedAtOnce = 128;
 
 }  // namespace
 
@@ -74,7 +76,7 @@ void ReadingIndex::add_listed(const std::map<std::uint32_t, Files>& present) {
       for (const FileSum& sum : *batch->files) {
         if (const auto key = module_file_key(sum.name)) listed[key->part.index] = sum;
       }
-      add(listed, which);
+      if (!add_unopened(*batch, listed)) add(listed, which);
     }
   }
   if (manifest->complete && gaps.empty()) note_unlisted(present);
@@ -100,6 +102,25 @@ void ReadingIndex::note_unlisted(const std::map<std::uint32_t, Files>& present) 
     }
     gaps.push_back(fmt::format("the trains of {} (the manifest does not list it)", file.name));
   }
+}
+
+bool ReadingIndex::add_unopened(const Manifest::Batch& batch, const Files& listed) {
+  if (files.size() < kBatchesCheckedAtOnce || trains.spans().empty()) return false;
+  const TrainPlaces::Span& before = trains.spans().back();
+  const auto is_there = [this](const FileSum& file) {
+    const std::optional<FileStamp> stamp = stamp_of(folder / file.name);
+    return stamp && stamp->size == file.bytes;
+  };
+  if (batch.first <= before.last || batch.saved_trains != trains_per_file_ || trains_per_file_ < 2 ||
+      listed.size() != modules.size() ||
+      !std::ranges::all_of(listed | std::views::values, is_there)) {
+    return false;
+  }
+  const std::uint64_t step = (batch.last - batch.first) / (trains_per_file_ - 1);
+  if (step == 0 || batch.first + (trains_per_file_ - 1) * step != batch.last) return false;
+  trains.append({batch.first, batch.last, step, files.size()});
+  files.push_back(listed);
+  return true;
 }
 
 void ReadingIndex::add(const Files& batch, const std::string& which_trains) {
@@ -129,15 +150,16 @@ void ReadingIndex::add(const Files& batch, const std::string& which_trains) {
 }
 
 // HDF5's list has no checksum of its own.
-std::vector<TrainId> ReadingIndex::trains_in(const FileSum& file) const {
-  const Seal seal = seal_of(file);
+std::vector<TrainId> ReadingIndex::trains_in(const FileSum& file) {
+  const FileContents contents = seal_of(file).described();
+  trains_per_file_ = contents.settings.trains_per_file;
   const auto lock = hdf5::lock();
   const hdf5::Handle opened = hdf5::open_to_read(folder / file.name);
   const hdf5::Handle ids(H5Dopen2(opened, "INDEX/trainId", H5P_DEFAULT));
   std::vector<TrainId> found(
       hdf5::checked(H5Sget_simple_extent_npoints(hdf5::Handle(H5Dget_space(ids)))));
   hdf5::checked(H5Dread(ids, H5T_NATIVE_UINT64, H5S_ALL, H5S_ALL, H5P_DEFAULT, found.data()));
-  if (found != seal.trains()) {
+  if (found != contents.trains) {
     throw std::runtime_error(file.name + " is damaged");
   }
   return found;

@@ -37,8 +37,12 @@ class ReadingIndex {
   void read();
   void add_listed(const std::map<std::uint32_t, Files>& present);
   void note_unlisted(const std::map<std::uint32_t, Files>& present);
-  [[nodiscard]] std::vector<TrainId> trains_in(const FileSum& file) const;
+  [[nodiscard]] std::vector<TrainId> trains_in(const FileSum& file);
+  // False unless the batch has every train of its range, and its files are all there.
+  bool add_unopened(const Manifest::Batch& batch, const Files& listed);
   void add(const Files& batch, const std::string& which_trains);
+
+  std::uint64_t trains_per_file_ = 0;  // Once a file has been opened.
 };
 
 }  // namespace trainline

@@ -23,6 +23,8 @@ class TrainPlaces {
 
   // Replaces what it had for these rising trains.
   void set(std::span<const TrainId> trains, std::size_t place);
+  // It must come after all that it has.
+  void append(const Span& span) { spans_.push_back(span); }
 
   [[nodiscard]] std::optional<std::size_t> find(TrainId train) const;
   [[nodiscard]] std::optional<TrainId> after(TrainId train) const;

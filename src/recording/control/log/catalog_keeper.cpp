@@ -36,6 +36,15 @@ void require_own_format(std::string_view what, std::uint64_t index, std::string_
                   what, index, kFormatMark));
 }
 
+// An entry costs every node more than a verdict does. So sources' blocks go with the detector's next.
+constexpr Duration kAwaitDetectorFor = 50ms;
+
+bool is_block_of_a_source(const Catalog& catalog, const Command& command) {
+  const auto* decide = std::get_if<Decide>(&command);
+  const Run* track = decide == nullptr ? nullptr : catalog.find(decide->run);
+  return track != nullptr && track->settings.source && decide->verdict.trains() > 1;
+}
+
 }  // namespace
 
 CatalogKeeper::CatalogKeeper(Host& host, ReplicatedLog& log, CatalogFile& file,
@@ -210,8 +219,11 @@ std::uint64_t CatalogKeeper::take_writer() {
 void CatalogKeeper::flush() {
   notice_absence();
   const Instant now = host_.now();
-  const Duration batch_for =
-      crowded_ && std::ssize(queue_) < kMostInEntry ? kBatchCrowdsFor : kBatchFor;
+  const bool has_room = std::ssize(queue_) < kMostInEntry;
+  Duration batch_for = crowded_ && has_room ? kBatchCrowdsFor : kBatchFor;
+  if (has_room && std::ranges::all_of(queue_, [this](const Command& it) { return is_block_of_a_source(catalog_, it); })) {
+    batch_for = std::max(batch_for, kAwaitDetectorFor);
+  }
   if (!started_ || appending_ >= kMostAppending ||
       now - appended_ < (appending_ == 0 ? batch_for : kOvertakeAfter)) {
     return;

@@ -164,6 +164,7 @@ std::size_t& Placer::tally_for(RangeKey range, Scan& scan) const {
 }
 
 void Placer::spot_degraded(const Storages& storages) {
+  if (storages.dead.empty()) return;
   spotter_.advance(keeper_.catalog(), kMostSpotted, [&](RangeKey range, const Placement& it) {
     const auto gone = static_cast<int>((it.nodes & storages.dead).size());
     if (it.settled() && gone != 0 && !is_hopeless(range, storages)) degraded_.emplace(-gone, range);
