@@ -4,8 +4,8 @@ import time
 
 import science
 from device_halls import trainline
-
 from sources.instrument import TOML, XGM, expect_all_in, record
+
 from trainline_check.rig.waiting import wait_for
 
 SIZES = {"modules": 2, "frames": 1, "builders": 2, "rate_hz": 250, "buffer_s": 8}
@@ -42,7 +42,7 @@ def test_the_rest_of_a_workers_block_goes_to_another_or_is_skipped(rig):
 
 def test_a_run_of_many_files_opens_whole(rig, tmp_path):
     hall = rig.start(rig.spec(trains_per_file=8, **SIZES), dark=False)
-    run = trainline.connect(hall.cli.config, timeout=30).start_run(8 * 132 + 3).wait()
+    run = trainline.connect(hall.cli.config, timeout=30).start_run(8 * 36 + 3).wait()
     opened = trainline.open_run(run.fetch(tmp_path / "run"))
     assert list(opened.trains) == [row.train_id for row in run.ledger() if row.outcome != "lost"]
     for train in opened.trains[-20:]:

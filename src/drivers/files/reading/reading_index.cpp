@@ -20,7 +20,7 @@ namespace fs = std::filesystem;
 // A fetch that is replacing files needs two fsyncs.
 constexpr Duration kReplacingPatience = 10s;
 // Later ones are checked as they are read, so that a long run opens as fast as a short one.
-constexpr std::size_t kBatchesCheckedAtOnce = 128;
+constexpr std::size_t kBatchesCheckedAtOnce = 32;
 
 }  // namespace
 
