@@ -77,7 +77,8 @@ add_test(NAME Simulate.Catches.NothingIfBlocksOverlap
 function(plant_bug name source right wrong symptom)
   plant(${name} ${source} "${right}" "${wrong}")
   add_test(NAME Simulate.Catches.${name}
-           COMMAND planted_${name} --seeds 1..20000 --most-failures 1 --symptom ${symptom} ${ARGN})
+           COMMAND planted_${name} --seeds 1..20000 --jobs 4 --most-failures 1 --symptom ${symptom}
+                   ${ARGN})
   set_tests_properties(Simulate.Catches.${name} PROPERTIES
                        PASS_REGULAR_EXPRESSION "FAILED: [^\n]*${symptom}")
 endfunction()
@@ -98,15 +99,15 @@ plant_bug(no_compare_and_swap recording/catalog/rules/verdicts.cpp
   "run->closed_in(verdict.train_key(run->id))"
   "{}"
   "has a second verdict")
-plant_bug(delete_before_add recording/storage/range_repair.cpp
+plant_bug(delete_before_add recording/storage/range_giving_up.cpp
   "extras_can_go_ = is_settled_ && is_promised"
   "extras_can_go_ = true"
   "no longer durable")
-plant_bug(withdraw_on_the_catalogs_word recording/storage/range_repair.cpp
+plant_bug(withdraw_on_the_catalogs_word recording/storage/range_giving_up.cpp
   "extras_can_go_ = is_settled_ && is_promised"
   "extras_can_go_ = is_settled_"
   "no longer durable")
-plant_bug(gaps_without_a_note recording/storage/range_repair.cpp
+plant_bug(gaps_without_a_note recording/storage/range_sealing.cpp
   "may_leave_gaps = is_loss_recorded()"
   "may_leave_gaps = true"
   "lacks a saved train")
@@ -134,10 +135,10 @@ plant_bug(keep_the_blanks recording/builder/selection.cpp
   "tuning_in_doubt : blank"
   "tuning_in_doubt : tuning_in_doubt"
   "keeps all frames")
-plant_bug(modules_keep_different_frames recording/builder/attempt_choice.cpp
-  ".frames_of(intake.offsets)"
-  ".frames_of(module == 1 ? std::span(intake.offsets).first(0) : intake.offsets)"
-  "module 1 of [^ ]* has")
+plant_bug(modules_keep_different_frames recording/builder/assembly.cpp
+  "positions.push_back(at)"
+  "module == 1 && at == 0 ? void() : positions.push_back(at)"
+  "has a wrong number of frames")
 plant_bug(lose_for_a_timer recording/control/runs/sweeper.cpp
   "!gives_up || !is_salvage_overdue({run.id, orphan.train})"
   "host_.now() - orphaned_.at({run.id, orphan.train}) < config_.recovery.patience"

@@ -94,6 +94,7 @@ TEST_P(Detectors, ADeadFurtherOneDelaysNoTrainAndNoStart) {
   const Duration asked = world.now();
   const Both both = start_both(hall, {.trains = 40});
   EXPECT_LT(world.now() - asked, 1s);
+  until_trigger(both.run.first);  // The coordinator may hear of the run after the client.
   EXPECT_THAT(warnings(Role::control), testing::HasSubstr("frontend-1001 is silent"));
   finish(both);
   EXPECT_EQ(tally_with_required(both.run).complete, 40);
@@ -126,6 +127,24 @@ TEST_P(Detectors, TheDeathOfABuilderAndOfAStorageNodeCostsNothing) {
   EXPECT_EQ(both.run.tally.complete, 60);
   EXPECT_EQ(both.track.tally.complete, 30);
   EXPECT_TRUE(reads_back(both.track));
+}
+
+TEST_P(Detectors, EachHasBlocksOfItsOwnLength) {
+  Plan fast = small_hall();
+  fast.config.detector.beat.period = 4ms;
+  Hall& hall = open(with_a_second_detector(fast));
+  const auto [run, track] = start_both(hall, {.trains = 500}, {.required = true});
+  hall.wait(world.random.between(200ms, 600ms));
+  suffer(crash(hall, kItsBuilder), 300ms);
+  suffer(crash(hall, kItsFrontend), 300ms);
+  rest();
+  EXPECT_GT(run.settings.block_trains, track.settings.block_trains);
+  EXPECT_TRUE(track.settings.has_blocks());
+  EXPECT_EQ(run.tally.complete, 500);
+  EXPECT_EQ(track.tally.complete + track.tally.partial, 250);
+  EXPECT_GT(track.tally.partial, 0);
+  EXPECT_EQ(run.lacking_required, track.tally.partial);
+  EXPECT_TRUE(reads_back(track));
 }
 
 TEST_P(Detectors, ATrainThatLacksARequiredOneIsPartialOnce) {

@@ -115,6 +115,7 @@ Config Config::view_of(unsigned number) const {
   }
   if (number == 0) return view;
   const FurtherDetector& own = further.at(number - 1);
+  view.stand_ins.clear();
   view.detector_number = number;
   view.detector = own.detector;
   view.geometry = own.geometry;
@@ -127,6 +128,10 @@ Config Config::view_of(unsigned number) const {
   return view;
 }
 
-std::filesystem::path Config::node_dir(NodeId node) const { return hall.data_dir / name_of(node); }
+std::filesystem::path Config::node_dir(NodeId node) const {
+  // A spare may share data_dir with the machine that it stands in for.
+  const auto spare = stand_ins.find(node);
+  return hall.data_dir / (name_of(node) + (spare == stand_ins.end() ? "" : "@" + spare->second));
+}
 
 }  // namespace trainline

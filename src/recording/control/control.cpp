@@ -57,6 +57,7 @@ Control::Control(Host& host, const Config& config, ReplicatedLog& log, CatalogFi
                 planner_.on_command(command);
                 streams_.on_command(command);
                 exports_.on_command(command);
+                spares_.on_command(command);
                 count(command);
                 hurry_if_busy();
               }),
@@ -106,6 +107,8 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& paylo
     }
   } else if (const auto* wish = std::get_if<StreamWish>(&message)) {
     streams_.on_wish(from, *wish);
+  } else if (const auto* offer = std::get_if<SpareOffer>(&message)) {
+    spares_.on_offer(*offer);
   } else if (std::holds_alternative<Farewell>(message)) {
     absent_.on_farewell(from);
   } else if (std::holds_alternative<Unsubscribe>(message)) {
@@ -144,6 +147,7 @@ Duration Control::on_tick() {
   if (coordinates_) placer_.on_tick();
   for (Sweeper& it : sweepers_) it.on_tick(coordinates_);
   if (coordinates_) room_.on_tick();
+  if (coordinates_ && roster_.is_current()) spares_.on_tick();
   constants_.on_tick(coordinates_);
   exports_.on_tick(coordinates_);
   delays_.on_tick(coordinates_);
@@ -202,6 +206,7 @@ void Control::describe(nlohmann::json& status) {
     }
     if (const auto shortfall = copies_.shortfall()) warnings.push_back(*shortfall);
     placer_.describe(status, warnings);
+    spares_.add_warnings(warnings);
     absent_.add_warnings(catalog.roster(), warnings);
     for (const Sweeper& sweeper : sweepers_ | std::views::reverse) {
       for (const auto& [run, what] : sweeper.waits())
@@ -239,6 +244,9 @@ void Control::describe(nlohmann::json& status) {
        {"open_runs", count_open_runs(catalog)}});
   room_.describe(status, is_coordinator() && !exports_.keeps_room());
   exports_.describe(status);
+  for (const auto& [node, spare] : catalog.roster().stand_ins()) {
+    status["stand_ins"][node_name(node)] = spare;
+  }
 }
 
 void Control::warn_of_silent_frontends(std::vector<std::string>& warnings) const {

@@ -48,6 +48,8 @@ def true_frames(hall, train):
 def test_two_detectors_have_their_own_constants_and_tuning_and_share_one_folder(rig, tmp_path):
     geometry = "[sources.geometry]\ndistance_mm = 120\nwavelength_angstrom = 1.3\n"
     hall = start(rig, ITS_KEYS + 'source = "synthetic"\n' + geometry)
+    warnings = science.record(hall, 8, "--dark")["warnings"]
+    assert any(it.startswith(SECOND) and "only 4 trains" in it for it in warnings)
     dark = science.record(hall, 20, "--dark")
     assert hall.cli("constants", "show", "--detector", SECOND).one()["dark_run"] == dark["run"]
     hall.cli("constants", "use", dark["run"], "--detector", SECOND).ok()
@@ -100,9 +102,12 @@ def test_two_detectors_have_their_own_constants_and_tuning_and_share_one_folder(
     hall.cli("down").ok()
     stores = [hall.folders[node] for node in hall.spec.nodes("storage")]
     shutil.rmtree(stores.pop())
-    hall.cli("salvage", *stores, "--to", tmp_path / "salvaged").ok()
-    salvaged = trainline.open_run(tmp_path / "salvaged" / f"r{run['run']:04}")
-    assert np.array_equal(salvaged.frames(due[-1], detector=SECOND), expected)
+    for name in ("with_catalog", "without"):
+        hall.cli("salvage", *stores, "--to", tmp_path / name).ok()
+        salvaged = trainline.open_run(tmp_path / name / f"r{run['run']:04}")
+        assert np.array_equal(salvaged.frames(due[-1], detector=SECOND), expected)
+        for copy in [copy for store in stores for copy in store.glob("catalog*")]:
+            copy.unlink()
 
 
 def test_a_train_that_lacks_a_required_detector_is_partial(rig):
@@ -111,7 +116,10 @@ def test_a_train_that_lacks_a_required_detector_is_partial(rig):
     _, summary = hall.cli("run", "start", "--trains", 10, "--wait").ok().lines()
     assert (summary["complete"], summary["partial"], summary["lost"]) == (5, 5, 0)
     assert summary["sources"][SECOND]["missing_by_module"] == [0, 5]
-    for row in hall.cli("ledger", summary["run"]).lines():
+    rows = hall.cli("ledger", summary["run"]).lines()
+    run = trainline.connect(hall.cli.config).run(summary["run"])
+    assert [it.outcome for it in run.ledger()] == [it["outcome"] for it in rows]
+    for row in rows:
         is_due = row["train_id"] % 2 == 0
         assert row["outcome"] == ("partial" if is_due else "complete")
         assert row["sources"][SECOND].get("missing_modules") == ([1] if is_due else None)

@@ -39,7 +39,9 @@ constexpr std::array<std::pair<Plight, Purpose>, 7> kOrderOfService{{
 
 using Group = FragmentIndex::Group;
 
-std::string name_of(unsigned builder) { return node_name(builder_node(builder)); }
+std::string name_of(const Host& host, unsigned builder) {
+  return host.name_of(builder_node(builder));
+}
 
 // It has fewer modules than a stored one. Were the next begun before it ends, the fragment might
 // always have a claimant, and never be left for the coordinator to adopt its train.
@@ -55,10 +57,11 @@ int excess_tries(const Fragment& fragment) {
 }
 
 // Why each of the fragment's builders is not enough.
-std::string shortcomings(const Fragment& fragment, const Rivals& rivals, Instant now) {
+std::string shortcomings(const Host& host, const Fragment& fragment, const Rivals& rivals,
+                         Instant now) {
   std::string text = fragment.search.setback;
   for (const auto& [builder, claimant] : fragment.claimants) {
-    text += fmt::format("{}{} ", text.empty() ? "" : ", and ", name_of(builder));
+    text += fmt::format("{}{} ", text.empty() ? "" : ", and ", name_of(host, builder));
     if (claimant.silent) {
       text += "was silent";
     } else if (claimant.claim.stage == Claim::Stage::overdue) {
@@ -196,7 +199,7 @@ void Dispatcher::on_stored(unsigned builder, const Claim& claim, Fragment& fragm
   }
   if (claim.need != Claim::Need::held) return;
   fragment.stored = true;
-  fragment.search.setback = name_of(builder) + " had stored it, but no verdict came";
+  fragment.search.setback = name_of(host_, builder) + " had stored it, but no verdict came";
   fragment.search.resume_at = host_.now() + times_.lease + host_.usual_lag();
   for (Claimant& other : fragment.claimants | std::views::values) {
     other.superseded = other.claim.modules() <= claim.whole;
@@ -204,12 +207,14 @@ void Dispatcher::on_stored(unsigned builder, const Claim& claim, Fragment& fragm
   review_claims(claim.train, fragment);
 }
 
-void Dispatcher::on_pull(unsigned builder, Fragment& fragment, TrainKey train, std::size_t bytes) {
+void Dispatcher::on_pull(unsigned builder, Fragment& fragment, const Pull& pull,
+                         std::size_t bytes) {
   check(fragment.state == Fragment::State::present, "only a fragment that is present is sent");
   reach_.note_answer();
   const auto entry = fragment.claimants.find(builder);
   if (entry == fragment.claimants.end()) return;
-  if (!std::exchange(entry->second.pulled, true)) buffer_.note_change(train, fragment);
+  if (!std::exchange(entry->second.pulled, true)) buffer_.note_change(pull.key, fragment);
+  entry->second.pulled_through = pull.offset + bytes;
   if (entry->second.claim.copy) return;
   pace_.note_sent(static_cast<double>(bytes * fragment.contents.kept()) /
                   static_cast<double>(fragment.contents.stream().size()));
@@ -282,7 +287,7 @@ void Dispatcher::on_link(unsigned builder, bool up) {
     if (was_offered) fragment.search.offered_to.reset();
     if (fragment.claimants.erase(builder) == 0 && !was_offered) continue;
     if (reach_.can_blame_link(builder, board_.silence(builder))) fragment.lose_builder();
-    fragment.search.setback = fmt::format("the link to {} broke", name_of(builder));
+    fragment.search.setback = fmt::format("the link to {} broke", name_of(host_, builder));
     review_claims(train, fragment);
     buffer_.note_change(train, fragment);
   }
@@ -600,7 +605,7 @@ Dispatcher::Need Dispatcher::need_of(TrainKey train, Fragment& fragment) {
   if (search.offered_to) {
     const Duration lag = host_.lag_of(builder_node(*search.offered_to));
     if (now - search.offered_at <= longest_silence() + lag) return {};
-    search.setback = name_of(*search.offered_to) + " did not answer";
+    search.setback = name_of(host_, *search.offered_to) + " did not answer";
     board_.note_silence(*std::exchange(search.offered_to, std::nullopt));
   }
   if (now < search.resume_at) return {};
@@ -657,13 +662,20 @@ bool Dispatcher::is_worthwhile(const Fragment& fragment, const Rivals& all, Purp
   const Duration usual =
       is_alone ? pace_.usual_intake_apart_from(fragment.claimants.begin()->second.since)
                : pace_.usual_intake();
-  const Duration time = std::max(choice.soonest, usual);
   if (want == Purpose::copy) {
+    // Quotes are for all frames, and a copy pulls those that the leader has.
+    const Claimant& leader = fragment.claimants.at(*all.leader());
+    const double share = leader.holds() && leader.pulled_through != 0
+                             ? 1.0 * leader.pulled_through / fragment.contents.stream().size()
+                             : 1;
+    const Duration finish = from_seconds(to_seconds(choice.finish) * share);
+    const Duration time = std::max(from_seconds(to_seconds(choice.soonest) * share), usual);
     // The train may yet be saved, so the copy is made as late as is safe. If the buffer cannot keep
     // a fragment for two builders in turn, copies would only crowd out new trains.
     const Duration left = deadline_of(fragment, all) - now;
-    return left <= kMargin * (choice.finish + times_.takeover) && 2 * time <= lifetime;
+    return left <= kMargin * (finish + times_.takeover) && 2 * time <= lifetime;
   }
+  const Duration time = std::max(choice.soonest, usual);
   const Instant clearly_later =
       now + std::max(time * kMargin, std::max(time, choice.finish) + times_.takeover);
   const Duration warm_up =
@@ -690,11 +702,11 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Purpose want) {
   }
   if (waits_for_module_0(train, fragment.search)) return true;
 
-  if (const std::string cause = shortcomings(fragment, all, now); !cause.empty()) {
+  if (const std::string cause = shortcomings(host_, fragment, all, now); !cause.empty()) {
     ++(want == Purpose::copy ? copies_ : takeovers_);
     log_.note_incident(
         train, fmt::format("offered {}to {}, because {}", want == Purpose::copy ? "a copy " : "",
-                           name_of(choice->builder), cause));
+                           name_of(host_, choice->builder), cause));
   }
   check(!fragment.search.offered_to, "a fragment has one open offer at a time");
   check(!fragment.claimants.contains(choice->builder), "a builder has one attempt at a train");

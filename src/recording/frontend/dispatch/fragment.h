@@ -28,8 +28,9 @@ struct Claimant {
   bool lapsed = false;      // It has been silent for so long that it is taken for dead.
   bool superseded = false;  // A stored attempt has more modules, or as many and has overtaken it.
   bool pulled = false;      // It has been sent some of the fragment.
-  bool asked = false;       // Since its last claim, whether the train is still open.
-  bool outbid = false;      // It has been told that another attempt's verdict should go first.
+  std::size_t pulled_through = 0;  // In its stream, which may have only some of the frames.
+  bool asked = false;              // Since its last claim, whether the train is still open.
+  bool outbid = false;  // It has been told that another attempt's verdict should go first.
 
   // One that has been told to give up may have done so already.
   [[nodiscard]] bool holds() const {
