@@ -188,5 +188,4 @@ Bunches, the anteroom, the board's windows, partial sweeps, `IndexedMap`, `Train
 
 - 40 kHz on 12 cores leaves 17 µs for a module's train in the whole hall, and a front-end alone takes 19. Its loop has no single hot spot. The largest parts are handing on encoded trains, collecting read ones, and applying verdicts that have a result for each train. These would have to work by the group or the block.
 - With single triggers in a hall for 40 kHz, a range of 64 cells can have 65,536 verdicts, which stay in the catalog until it is sealed. Ranges must also end by time, or by their number of verdicts.
-- Sources' trains travel singly. A source's program is its own front-end and builder, so its cuts would have no rival.
 - With counters and no timestamps, some seeds of `--blocks --triggers` fail, and blocks are not the cause. Of 500 harmless stories of that kind, 5 cost a train with blocks and 5 without. A train took over 0.5 s in 62 with blocks (at most 1.29 s) and in 76 without (1.74 s). It waits to be told from a missed trigger, in `frontend/readout/lags.cpp` and `sources/burst_phase.cpp`. Capping the first wait at 0.35 s left 27 such stories, and would break the promise that a lag of two fifths of `buffer_s` costs nothing.
