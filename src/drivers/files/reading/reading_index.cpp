@@ -111,8 +111,8 @@ bool ReadingIndex::add_unopened(const Manifest::Batch& batch, const Files& liste
     const std::optional<FileStamp> stamp = stamp_of(folder / file.name);
     return stamp && stamp->size == file.bytes;
   };
-  if (batch.first <= before.last || batch.saved_trains != trains_per_file_ || trains_per_file_ < 2 ||
-      listed.size() != modules.size() ||
+  if (batch.first <= before.last || batch.saved_trains != trains_per_file_ ||
+      trains_per_file_ < 2 || listed.size() != modules.size() ||
       !std::ranges::all_of(listed | std::views::values, is_there)) {
     return false;
   }

@@ -36,7 +36,8 @@ void require_own_format(std::string_view what, std::uint64_t index, std::string_
                   what, index, kFormatMark));
 }
 
-// An entry costs every node more than a verdict does. So sources' blocks go with the detector's next.
+// An entry costs every node more than a verdict does. So sources' blocks go with the detector's
+// next.
 constexpr Duration kAwaitDetectorFor = 50ms;
 
 bool is_block_of_a_source(const Catalog& catalog, const Command& command) {
@@ -221,7 +222,9 @@ void CatalogKeeper::flush() {
   const Instant now = host_.now();
   const bool has_room = std::ssize(queue_) < kMostInEntry;
   Duration batch_for = crowded_ && has_room ? kBatchCrowdsFor : kBatchFor;
-  if (has_room && std::ranges::all_of(queue_, [this](const Command& it) { return is_block_of_a_source(catalog_, it); })) {
+  if (has_room && std::ranges::all_of(queue_, [this](const Command& it) {
+        return is_block_of_a_source(catalog_, it);
+      })) {
     batch_for = std::max(batch_for, kAwaitDetectorFor);
   }
   if (!started_ || appending_ >= kMostAppending ||
