@@ -144,6 +144,9 @@ I took the allocator for the root, since it had a fifth of the loop. It is not. 
 The time is in cache misses on each train's state, and in wake-ups, of which a second has about as many at 10 kHz as at 40. No function of the loop but the allocator and the scheduler has over 3% of it.
 Every node also decodes each train's result from the log, adds it up and encodes it into its range's ledger, which took about 1.5 of a front-end's 14 with three modules.
 
+At 40 kHz with the default blocks and files, three modules lost none of 120,000 trains while the leading control node was killed, and every pixel was right.
+Eight modules lost none while a storage node was killed, and took 10.4 cores. So `train_rate_hz` now goes up to 40,000. Eighteen modules were not run.
+
 ### The floor of J
 
 In ms for each GB, at 1 kHz in blocks of 32, in a run whose pixels were checked. It was made before one module's parity became a copy.
