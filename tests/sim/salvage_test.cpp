@@ -31,6 +31,7 @@ class Salvaged : public Script {
     Plan plan = small_hall();
     plan.config.detector.beat.period = 500us;
     plan.config.hall.trains_per_file = 256;
+    plan.travels_singly = true;  // So that each train needs salvaging by itself.
     return crash_before_parity(plan, kBacklog);
   }
 
