@@ -180,7 +180,7 @@ A builder with ample memory then still saved only 60% of its capacity, with two 
 | Builders | 98% | 98% | 98% |
 | Storage | 96% | 97% | 96% |
 
-Real processes, with four modules at 10 kHz, lost none of 100,000 trains when a builder, a storage node and the leading control node were killed. The slowest took 0.69 s. After a pause of all builders for 3.5 s at 8 kHz, 64 trains of the next 28 ms were not complete. Probably the whole buffer was claimed at once, so that there was nothing to shed for them. Each was one run, at -O1 on a busy machine.
+Real processes, with four modules at 10 kHz, lost none of 100,000 trains when a builder, a storage node and the leading control node were killed. The slowest took 0.69 s. After a pause of all builders for 3.5 s at 8 kHz, 64 trains of the next 28 ms were not complete. The whole buffer was claimed at once, so that there was nothing to shed for them. After an outage, the oldest block that is unsent now goes instead. Each was one run, at -O1 on a busy machine.
 
 Bunches, the anteroom, the board's windows, partial sweeps, `IndexedMap`, `TrainSet` and lingering writes are gone. Bundles stay for the repair of kilohertz runs of earlier releases, and crowds of verdicts for halls with many sources.
 
