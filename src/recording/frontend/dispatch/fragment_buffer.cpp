@@ -150,9 +150,11 @@ std::optional<TrainKey> FragmentBuffer::choose_victim(bool catching_up) {
   }
   const std::optional<TrainKey> untaken = index_.oldest(Group::untaken);
   if (untaken) return untaken;
-  // Builders that return claim all blocks at once. The outage must cost old trains, and no new ones.
+  // Builders that return claim all blocks at once. The outage must cost old trains, and no new
+  // ones.
   const std::optional<TrainKey> unsent = index_.oldest(Group::unsent);
-  if (unsent && unsent->count != 0 && reach_.has_held_up(present_.at(*unsent)->since)) return unsent;
+  if (unsent && unsent->count != 0 && reach_.has_held_up(present_.at(*unsent)->since))
+    return unsent;
   if (!is_alone_in_falling_behind()) return std::nullopt;
   // After a pause the oldest goes, so that the gap is a single one. But if the link is too slow,
   // that would take every fragment just before its last bytes had left.
