@@ -25,14 +25,14 @@ These have 24 modules, 48 builders and 24 storage nodes, 256 trains and a load o
 | 100, and two nodes at a third of their speed; 1,675 | 19.1 | 8.1 | 0.01; 25.2 | 0.66, or 0.32 during the run |
 | 200; 2,661 | 26.0 | | 0.03; 30.3 | 0.97 |
 
-**The bytes still move, and a little later than before.** What changed is that no run, `fetch` or export waits for them, and that they yield to the next run's beam.
+**The bytes still move, and a little later than before.** What changed is that no dark run, `fetch` or export waits for them, and that they yield to the next run's beam.
 
 ## How it fits
 
 A placement names its *scattered* modules beside their homes. The second placement is the first without that list, so it is an ordinary move, with the same proofs before anything is deleted.
 The homes are chosen at once, because the verdicts leave the catalog when the range is sealed.
 
-The price is that a scattered module has no `.h5` file on storage when `run wait` returns. So modules are left scattered only if that spares the busiest link a quarter of `storage_memory_gb`, which is 0.5 GB by default.
+The price is that a scattered module has no `.h5` file on storage at first. Scripts read those after `run wait`, so that still waits for the gathering, and takes longer than before. So modules are left scattered only if that spares the busiest link a quarter of `storage_memory_gb`, which is 0.5 GB by default.
 My first rule also wanted room for eight ranges on every node. The separate machines have 24 GB, so it would never have applied there. A node now needs twice the room for what it gathers.
 
 ## Lost nodes

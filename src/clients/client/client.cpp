@@ -433,12 +433,13 @@ RunSummary Client::wait(RunId run) const {
   Call call(config_, watcher_);
   Session& session = call.session;
   const auto finish = [&](RunId id) { return finish_step(session, id); };
+  const auto gathered = [&](RunId id) { return gathered_step(session, id); };
   const auto end_copied = [&](RunId id) { return end_copied_step(session, id); };
   call.perform(
       {session.sync(kWaitPatience), finish(run), for_each_track(session, run, finish),
        constants_in_use_step(session, run),
        for_each_track(session, run, std::bind_front(constants_in_use_step, std::ref(session))),
-       end_copied(run), for_each_track(session, run, end_copied)});
+       gathered(run), for_each_track(session, run, gathered), end_copied(run), for_each_track(session, run, end_copied)});
   return summarise(session, run);
 }
 

@@ -191,7 +191,7 @@ void RangeRepair::withdraw() {
           if (extras_can_go_) {
             remove_all_but(shelf, file, result_.unlisted.in(file));
           } else if (state == ShelfListing::State::visible &&
-                     (!placement_.sealed || placement_.settled())) {
+                     may_change_name(file)) {
             shelf.set_visible(file, false);
           } else if (state != ShelfListing::State::visible && listing_.is_astray) {
             seal_as_it_is(shelf, file, listing_);

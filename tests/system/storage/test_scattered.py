@@ -5,14 +5,18 @@ from dataclasses import replace
 from itertools import permutations
 
 import expect
+import pytest
 from membership.test_maintenance import await_trains
 
 from storage.test_survival import light
+from trainline_check.judge.files import judge_files
+from trainline_check.judge.run import judge_run
 from trainline_check.rig import faults
-from trainline_check.rig.waiting import paths_in
+from trainline_check.rig.waiting import paths_in, wait_for
 
 
-def test_a_run_finishes_and_is_fetched_before_its_parked_pieces_are_gathered(rig):
+@pytest.mark.parametrize("down", [0, 1])
+def test_fetch_does_not_wait_for_parked_pieces_to_be_gathered_but_run_wait_does(rig, down):
     spec = light(rig, noise=True)
     storage = spec.nodes("storage")
     keys = {"storage_memory_gb": 4 * spec.shape.fragment_bytes / 1e9}
@@ -24,10 +28,13 @@ def test_a_run_finishes_and_is_fetched_before_its_parked_pieces_are_gathered(rig
                 time.sleep(0.6)
             await_trains(run, 10)
         hall.cli("run", "stop").ok()
-        expect.reads_back(hall, run)
+        wait_for("its end", lambda: hall.cli("run", "show", run.run).one()["state"] == "finished")
         assert paths_in(hall.folder, f"data/*/runs/r{run.run:04}/module*.sealed")
+        early = run.fetch(rig.folder / "early")
         hall.cli("verify", run.run).ok()
-    expect.repaired(hall, run)
-    expect.at_rest(hall)
-    expect.stored_pixels_right(hall, run)
-    expect.reads_back(hall, run)
+        down = storage[:down]
+        faults.kill(hall, *down)
+    run.wait()
+    expect.stored_pixels_right(hall, run, without=down)
+    assert not judge_files(run.history, hall.stored_files(run.run, down))[1]
+    assert not judge_run(run.history, hall.truth, early).violations

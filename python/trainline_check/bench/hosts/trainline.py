@@ -80,6 +80,7 @@ class _Operator:
         self._began = time.time()
         self._ready_s = 0.0
         self._dark_saved_s = self._dark_usable_s = math.nan
+        self._fetchable_s: float | None = None
         self._run: Recording | None = None
         self._before: dict[str, Json] = {}
         self._share_bytes_per_s = 0.0
@@ -113,7 +114,19 @@ class _Operator:
         self._run = run = self._hall.record_when_ready("--processing", "offset", "--trains", trains)
         print(f"run {run.run}, first trigger at {run.trigger_of(run.first):.1f}", file=sys.stderr)
         with timing(self._hall.cli, run) as self._table, watching(self._hall.cli) as self._watch:
-            run.finishes_by(run.trigger_of(run.last) + self._step.options.give_up_s)
+            deadline = run.trigger_of(run.last) + self._step.options.give_up_s
+            self._time_until_fetchable(run, deadline)
+            run.finishes_by(max(deadline, time.time() + 1))
+
+    def _time_until_fetchable(self, run: Recording, deadline: float) -> None:
+        """`run wait` goes on until scattered modules have been gathered too."""
+        sleep_until(last := run.trigger_of(run.last))
+        while time.time() < deadline:
+            shown = self._hall.cli("run", "show", run.run)
+            if shown.code == 0 and shown.one()["state"] == "finished":
+                self._fetchable_s = time.time() - last
+                return
+            time.sleep(0.1)
 
     def conclude(self, hosts: dict[str, Json]) -> Json | None:
         """Works out the figures. Returns the run, if its files are to be checked."""
@@ -150,6 +163,7 @@ class _Operator:
         )
         written = written_by_node(self._before, after).values()
         self.placement = {
+            "fetchable_after_s": self._fetchable_s,
             "sealed_after_s": run.finished_after_s,
             **moved_figures(self._before, after, self._share_bytes_per_s),
             "written_gb": [round(size / 1e9, 1) for size in written],

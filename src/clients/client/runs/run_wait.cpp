@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
+#include "catalog/gathering.h"
 #include "catalog/trigger_time.h"
 #include "client/runs/run_facts.h"
 #include "client/runs/seal_watch.h"
@@ -85,6 +88,24 @@ Session::Step finish_step(Session& session, RunId id, Unsealed unsealed) {
     }
     if (ride_out_outage(session, id)) return false;
     session.waiting_for(cause.empty() ? obstacle_of(run, session.host().wall()) : cause);
+    return false;
+  };
+}
+
+Session::Step gathered_step(Session& session, RunId id) {
+  return [&session, id, watch = SealWatch(session)]() mutable {
+    const Run& run = session.run(id);
+    const auto scattered = std::ranges::find_if(
+        run.placements, [](const auto& it) { return !ungathered_modules(it.second).empty(); });
+    if (scattered == run.placements.end()) return true;
+    if (const StorageSet full = watch.full_nodes_in_the_way(run, kBeforeGivingUpOnSeal); !full.empty()) {
+      throw ClientError(
+          Kind::refused,
+          fmt::format("run {} has ended, but its files cannot be gathered because the disks of {} "
+                      "are full; it can be fetched and deleted, and is gathered once there is room",
+                      run_number(id), storage_names(full)));
+    }
+    if (!ride_out_outage(session, id)) session.waiting_for("the storage nodes to gather the files");
     return false;
   };
 }

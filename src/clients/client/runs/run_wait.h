@@ -16,7 +16,10 @@ bool ride_out_outage(Session& session, RunId run);
 // Ends when every train has its verdict and the files are sealed.
 Session::Step finish_step(Session& session, RunId run, Unsealed unsealed = Unsealed::refused);
 
-// The same, but refuses a run that still has triggers to come.
+// For a finished run. Ends when its scattered modules have their HDF5 files on storage too.
+Session::Step gathered_step(Session& session, RunId run);
+
+// As `finish_step`, but refuses a run that still has triggers to come.
 Session::Step drain_step(Session& session, RunId run);
 
 // Ends when the nodes use the constants of a finished dark run, and at once for other runs.

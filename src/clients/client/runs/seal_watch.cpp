@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "catalog/gathering.h"
+
 namespace trainline {
 namespace {
 
@@ -19,7 +21,7 @@ StorageSet SealWatch::full_nodes_in_the_way(const Run& run, Duration for_at_leas
   StorageSet nodes = cause_of_open_trains(run).empty() ? StorageSet{} : full;
   for (const Placement& placement : run.placements | std::views::values) {
     if (!run.all_decided()) break;
-    if (placement.sealed) continue;
+    if (placement.sealed && (!run.finished() || ungathered_modules(placement).empty())) continue;
     nodes = nodes | (placement.version == 0 ? full : full & (placement.nodes - placement.holding));
   }
   if (nodes.empty()) {

@@ -10,6 +10,7 @@
 
 #include "catalog/damage.h"
 #include "catalog/dark_runs.h"
+#include "catalog/gathering.h"
 #include "catalog/layout.h"
 #include "catalog/ledger_copies.h"
 #include "catalog/limping.h"
@@ -277,7 +278,8 @@ Placer::Storages Placer::classify() {
 std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const RunSettings& rule,
                                         const Placement& placement, Storages storages) {
   if (std::optional<Place> place = return_to_former(range, placement, storages)) return place;
-  if (awaits_return(run, range, storages.away, storages.expected | storages.leaving)) {
+  // `run wait` waits for scattered modules, and must end while a node is away.
+  if (ungathered_modules(placement).empty() && awaits_return(run, range, storages.away, storages.expected | storages.leaving)) {
     return std::nullopt;
   }
   // Slow nodes must stand in for one that cannot write, if there are too few others.
@@ -311,18 +313,11 @@ std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const Ru
   }
   if (!placement.settled()) return std::nullopt;
   if (!placement.scattered.empty() && !placement.is_freed()) {
-    return gather_scattered(range, placement, storages);
+    // Also if a node is away. It then owes its share, and is soon done without.
+    return Place{range, placement.version + 1, placement.nodes, placement.homes, placement.takers, placement.protection};
   }
   if (std::optional<Place> place = add_spares(range, run, rule, storages)) return place;
   return hand_back(range, run, rule, storages.imbalance);
-}
-
-// The run no longer waits for this move, so it gets only the links' spare time.
-std::optional<Place> Placer::gather_scattered(RangeKey range, const Placement& placement,
-                                              const Storages& storages) {
-  if (!(placement.nodes - storages.working).empty()) return std::nullopt;
-  return Place{range,           placement.version + 1, placement.nodes,
-               placement.homes, placement.takers,      placement.protection};
 }
 
 std::optional<Place> Placer::hand_back(RangeKey range, const Run& run, const RunSettings& rule,

@@ -86,9 +86,6 @@ class Placer {
   [[nodiscard]] Offers offers_of(const Run& run, StorageSet nodes, const Storages& storages) const;
   [[nodiscard]] Place place_on(RangeKey range, const Run& run, StorageSet nodes,
                                const Storages& storages) const;
-  [[nodiscard]] static std::optional<Place> gather_scattered(RangeKey range,
-                                                             const Placement& placement,
-                                                             const Storages& storages);
   [[nodiscard]] std::optional<Place> add_spares(RangeKey range, const Run& run,
                                                 const RunSettings& rule,
                                                 const Storages& storages) const;
