@@ -439,7 +439,8 @@ RunSummary Client::wait(RunId run) const {
       {session.sync(kWaitPatience), finish(run), for_each_track(session, run, finish),
        constants_in_use_step(session, run),
        for_each_track(session, run, std::bind_front(constants_in_use_step, std::ref(session))),
-       gathered(run), for_each_track(session, run, gathered), end_copied(run), for_each_track(session, run, end_copied)});
+       gathered(run), for_each_track(session, run, gathered), end_copied(run),
+       for_each_track(session, run, end_copied)});
   return summarise(session, run);
 }
 

@@ -98,7 +98,8 @@ Session::Step gathered_step(Session& session, RunId id) {
     const auto scattered = std::ranges::find_if(
         run.placements, [](const auto& it) { return !ungathered_modules(it.second).empty(); });
     if (scattered == run.placements.end()) return true;
-    if (const StorageSet full = watch.full_nodes_in_the_way(run, kBeforeGivingUpOnSeal); !full.empty()) {
+    if (const StorageSet full = watch.full_nodes_in_the_way(run, kBeforeGivingUpOnSeal);
+        !full.empty()) {
       throw ClientError(
           Kind::refused,
           fmt::format("run {} has ended, but its files cannot be gathered because the disks of {} "

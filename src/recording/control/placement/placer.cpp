@@ -279,7 +279,8 @@ std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const Ru
                                         const Placement& placement, Storages storages) {
   if (std::optional<Place> place = return_to_former(range, placement, storages)) return place;
   // `run wait` waits for scattered modules, and must end while a node is away.
-  if (ungathered_modules(placement).empty() && awaits_return(run, range, storages.away, storages.expected | storages.leaving)) {
+  if (ungathered_modules(placement).empty() &&
+      awaits_return(run, range, storages.away, storages.expected | storages.leaving)) {
     return std::nullopt;
   }
   // Slow nodes must stand in for one that cannot write, if there are too few others.
@@ -314,7 +315,8 @@ std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const Ru
   if (!placement.settled()) return std::nullopt;
   if (!placement.scattered.empty() && !placement.is_freed()) {
     // Also if a node is away. It then owes its share, and is soon done without.
-    return Place{range, placement.version + 1, placement.nodes, placement.homes, placement.takers, placement.protection};
+    return Place{range,           placement.version + 1, placement.nodes,
+                 placement.homes, placement.takers,      placement.protection};
   }
   if (std::optional<Place> place = add_spares(range, run, rule, storages)) return place;
   return hand_back(range, run, rule, storages.imbalance);
