@@ -190,7 +190,7 @@ void RangeRepair::withdraw() {
           if (share_.contains(file)) continue;
           if (extras_can_go_) {
             remove_all_but(shelf, file, result_.unlisted.in(file));
-          } else if (state == ShelfListing::State::visible && may_change_name(file)) {
+          } else if (state == ShelfListing::State::visible && may_change_names()) {
             shelf.set_visible(file, false);
           } else if (state != ShelfListing::State::visible && listing_.is_astray) {
             seal_as_it_is(shelf, file, listing_);

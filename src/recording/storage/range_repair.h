@@ -123,7 +123,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   void keep(const Piece& piece, std::optional<ModuleConstants> record = {});
   void finish_files();
   void seal(Shelf& shelf, FileKey file, const std::vector<PieceKey>& pieces);
-  [[nodiscard]] bool may_change_name(FileKey file) const;
+  [[nodiscard]] bool may_change_names() const;
   [[nodiscard]] bool is_visible(FileKey file) const;
   [[nodiscard]] bool is_open(FileKey file) const;
   bool has_nothing_unread(Shelf& shelf);

@@ -41,10 +41,10 @@ void RangeRepair::finish_files() {
 }
 
 // A file that moves shows under its .h5 name on its new node once the old one is to let go of it.
-// A module's first files show before their nodes hold them, since `run wait` ends with that.
-bool RangeRepair::may_change_name(FileKey file) const {
+// While `run wait` waits for the range, files show before their nodes hold them.
+bool RangeRepair::may_change_names() const {
   return !placement_.sealed || placement_.settled() ||
-         ungathered_modules(placement_).contains(file.part.index);
+         !ungathered_modules(placement_).empty();
 }
 
 void RangeRepair::seal(Shelf& shelf, FileKey file, const std::vector<PieceKey>& pieces) {
@@ -58,7 +58,7 @@ void RangeRepair::seal(Shelf& shelf, FileKey file, const std::vector<PieceKey>& 
     shelf.set_visible(file, false);  // It was HDF5 under another placement.
   }
   shelf.seal(file, pieces, contents);
-  if (contents && may_change_name(file)) shelf.set_visible(file, true);
+  if (contents && may_change_names()) shelf.set_visible(file, true);
 }
 
 bool RangeRepair::is_visible(FileKey file) const {
