@@ -43,8 +43,7 @@ void RangeRepair::finish_files() {
 // A file that moves shows under its .h5 name on its new node once the old one is to let go of it.
 // While `run wait` waits for the range, files show before their nodes hold them.
 bool RangeRepair::may_change_names() const {
-  return !placement_.sealed || placement_.settled() ||
-         !ungathered_modules(placement_).empty();
+  return !placement_.sealed || placement_.settled() || !ungathered_modules(placement_).empty();
 }
 
 void RangeRepair::seal(Shelf& shelf, FileKey file, const std::vector<PieceKey>& pieces) {
