@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "catalog/gathering.h"
 #include "storage/range_repair.h"
 
 namespace trainline {
@@ -40,6 +41,11 @@ void RangeRepair::finish_files() {
 }
 
 // A file that moves shows under its .h5 name on its new node once the old one is to let go of it.
+// While `run wait` waits for the range, files show before their nodes hold them.
+bool RangeRepair::may_change_names() const {
+  return !placement_.sealed || placement_.settled() || !ungathered_modules(placement_).empty();
+}
+
 void RangeRepair::seal(Shelf& shelf, FileKey file, const std::vector<PieceKey>& pieces) {
   std::optional<FileContents>& contents = share_.at(file).contents;
   if (contents) {
@@ -51,7 +57,7 @@ void RangeRepair::seal(Shelf& shelf, FileKey file, const std::vector<PieceKey>& 
     shelf.set_visible(file, false);  // It was HDF5 under another placement.
   }
   shelf.seal(file, pieces, contents);
-  if (contents && (!placement_.sealed || placement_.settled())) shelf.set_visible(file, true);
+  if (contents && may_change_names()) shelf.set_visible(file, true);
 }
 
 bool RangeRepair::is_visible(FileKey file) const {
