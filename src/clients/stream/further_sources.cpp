@@ -10,10 +10,12 @@
 
 namespace trainline {
 
-FurtherSources::FurtherSources(Session& session, const StreamOptions& options, ConstantsCache& cache)
+FurtherSources::FurtherSources(Session& session, const StreamOptions& options,
+                               ConstantsCache& cache)
     : session_(session),
       options_(options),
-      tools_{session, arrays_, options.threads, std::bind_front(&FurtherSources::renderer_for, this)} {
+      tools_{session, arrays_, options.threads,
+             std::bind_front(&FurtherSources::renderer_for, this)} {
   const Config& config = session.config();
   for (const FurtherDetector& further : config.further) {
     const DetectorConfig& it = further.detector;
@@ -23,7 +25,8 @@ FurtherSources::FurtherSources(Session& session, const StreamOptions& options, C
                                           &cache, it.shape, ModuleSet::first(it.shape.modules));
   }
   for (const std::string& name : options.sources.value_or(std::vector<std::string>{})) {
-    if (detectors_.contains(name) || std::ranges::count(config.sources, name, &SourceSpec::name) != 0) {
+    if (detectors_.contains(name) ||
+        std::ranges::count(config.sources, name, &SourceSpec::name) != 0) {
       continue;
     }
     throw ClientError(ClientError::Kind::bad_request,
@@ -76,13 +79,16 @@ void FurtherSources::add_to(std::span<TrainRenderer::Order> trains) {
 }
 
 std::shared_ptr<TrainRenderer> FurtherSources::renderer_for(const Run& track) {
-  const auto refusal = [](const char* why) { return ClientError(ClientError::Kind::bad_request, why); };
+  const auto refusal = [](const char* why) {
+    return ClientError(ClientError::Kind::bad_request, why);
+  };
   const RunSettings& settings = track.settings;
   const auto found = detectors_.find(settings.detector_name);
   if (found == detectors_.end()) throw refusal("this program's configuration lacks it");
   Detector& detector = found->second;
   detector.dark = dark_run_for(settings);
-  if (detector.renderer && detector.renderer->suits(track.id, detector.dark)) return detector.renderer;
+  if (detector.renderer && detector.renderer->suits(track.id, detector.dark))
+    return detector.renderer;
   if (!settings.shape.takes_constants()) {
     return detector.renderer = std::make_shared<TrainRenderer>(track);
   }

@@ -33,7 +33,7 @@ struct StreamOptions {
 // What a further source or detector has for one train.
 struct StreamedSource {
   std::string name;
-  std::string why_missing;  // Empty if it is there.
+  std::string why_missing;       // Empty if it is there.
   std::vector<ArraySpec> specs;  // These two are a program's.
   std::vector<Bytes> arrays;
   Shape shape;  // These two are a detector's, and are as in StreamedTrain.

@@ -122,14 +122,15 @@ void TrackGathering::ask(const Run& track, const Verdict& verdict, std::vector<L
 TrackGathering::Decode TrackGathering::decoder_of(const Run& track,
                                                   const std::vector<LedgerRow>& rows) const {
   if (track.settings.source) {
-    return [source = *track.settings.source, rows](const std::vector<Bytes>& pieces, Sources& into) {
-      const Bytes& piece = pieces.front();
-      const PieceIndex index = read_piece_index(piece.span(), piece.size()).value();
-      for (const LedgerRow& row : rows) {
-        std::vector<Bytes> arrays = decode_arrays(source, piece, index, row.offset).value();
-        into[row.train] = {.specs = source.arrays, .arrays = std::move(arrays)};
-      }
-    };
+    return
+        [source = *track.settings.source, rows](const std::vector<Bytes>& pieces, Sources& into) {
+          const Bytes& piece = pieces.front();
+          const PieceIndex index = read_piece_index(piece.span(), piece.size()).value();
+          for (const LedgerRow& row : rows) {
+            std::vector<Bytes> arrays = decode_arrays(source, piece, index, row.offset).value();
+            into[row.train] = {.specs = source.arrays, .arrays = std::move(arrays)};
+          }
+        };
   }
   const std::shared_ptr<TrainRenderer> renderer = tools_.renderer(track);
   if (!renderer) return nullptr;

@@ -24,7 +24,8 @@ py::list sources_of(const StreamedTrain& train) {
   py::list sources;
   for (const StreamedSource& it : train.sources) {
     py::list arrays;
-    for (const Bytes& array : it.arrays) arrays.append(py::bytearray(array.text().data(), array.size()));
+    for (const Bytes& array : it.arrays)
+      arrays.append(py::bytearray(array.text().data(), array.size()));
     sources.append(py::make_tuple(
         text(it.name), text(it.why_missing), array_specs({.arrays = it.specs}), arrays, it.pixels,
         py::make_tuple(it.shape.frames, it.shape.modules, it.shape.rows, it.shape.cols)));
@@ -60,12 +61,14 @@ void bind_trains(py::module_& module) {
   py::class_<TrainStream>(module, "TrainStream")
       .def(py::init([](const Config& config, std::optional<std::string> group, bool only_hits,
                        std::optional<std::vector<std::uint32_t>> pulses, double max_lag,
-                       unsigned threads, double timeout, std::optional<std::vector<std::string>> sources) {
+                       unsigned threads, double timeout,
+                       std::optional<std::vector<std::string>> sources) {
         return std::make_unique<TrainStream>(config, StreamOptions{std::move(group),
                                                                    {only_hits, std::move(pulses)},
                                                                    span(max_lag),
                                                                    threads,
-                                                                   span(timeout), std::move(sources)});
+                                                                   span(timeout),
+                                                                   std::move(sources)});
       }))
       .def(
           "await_joining",

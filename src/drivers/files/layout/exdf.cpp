@@ -1,5 +1,5 @@
-#include "files/layout/curve_table.h"
 #include "files/layout/exdf.h"
+#include "files/layout/curve_table.h"
 
 #include <fmt/format.h>
 

@@ -50,8 +50,7 @@ bool is_usable(const RunSettings& settings) {
          settings.ledger_format >= kOldestCatalogFormat &&
          settings.ledger_format <= kCatalogFormat &&
          settings.keep <= (settings.integration ? Keep::none : Keep::spots) &&
-         (!settings.integration ||
-          settings.integration->fits(settings.shape)) &&
+         (!settings.integration || settings.integration->fits(settings.shape)) &&
          settings.audited_per_million <= (settings.keep == Keep::all ? 0 : kMillion) &&
          settings.conversion.adu_per_photon >= 1 &&
          settings.shape.gain_stages <= GainStages::agipd &&

@@ -42,7 +42,8 @@ ModuleRecipe recipe_for(const RunSettings& settings, const Tuning& tuning, unsig
   if (settings.keep == Keep::spots) {
     recipe.spots_on = sensor_of(settings.geometry, settings.shape, settings.detector_name);
   }
-  if (settings.integration && settings.geometry) recipe.integration = {*settings.integration, settings.geometry.value()};
+  if (settings.integration && settings.geometry)
+    recipe.integration = {*settings.integration, settings.geometry.value()};
   if (tuning.spots.needs_geometry()) recipe.place = place_in(settings, module);
   return recipe;
 }
