@@ -75,6 +75,17 @@ Disk::Image another_halls(Hall& hall, unsigned node) {
   return random.percent(50) ? as_released(image) : image;
 }
 
+// A copy may end in entries that changed nothing, which a log that went back has since dropped. A
+// mark cannot say that, so with a mark there the folder would claim to know more than it does.
+Disk::Image as_released_in(const Catalog& catalog, const Disk::Image& image) {
+  Disk::Image released = as_released(image);
+  if (!image.catalog.empty() && !catalog.continues(released.mark.writer, released.mark.index)) {
+    const Stamp change = catalog_in(image.catalog).last_change();
+    released.mark = {change.writer, change.index};
+  }
+  return released;
+}
+
 }  // namespace
 
 Disk::Image as_released(Disk::Image image) {
@@ -104,7 +115,7 @@ Fault swap_folders(Hall& hall, const std::vector<unsigned>& from, Change change)
 Fault swap_released_folders(Hall& hall, const std::vector<unsigned>& from) {
   const Fault down = on_all(hall, std::nullopt, power_off, 300ms);
   hall.world.note("FAULT the storage folders are from before labels");
-  for (Disk& disk : hall.disks) disk.exchange(as_released(disk.image()));
+  for (Disk& disk : hall.disks) disk.exchange(as_released_in(hall.catalog(), disk.image()));
   permute(hall, from);
   down.heal();
   return {.may_lose = true, .heals_within = down.heals_within};
