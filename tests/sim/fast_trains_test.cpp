@@ -71,6 +71,7 @@ TEST_P(FastTrains, AreRebuiltThoughAHelperFailsMeanwhile) {
   hall.wait(world.random.between(0ms, 100ms));
   suffer(GetParam() % 2 == 0 ? pause(hall, storage_node(0)) : crash(hall, storage_node(0)), 3s);
   rest();
+  until([&] { return hall.network.linked(*hall.machine(kClient).process, storage_node(0)); });
   hall.crash(storage_node(2));
   EXPECT_TRUE(reads_back(run));
 }

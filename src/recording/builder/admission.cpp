@@ -4,13 +4,11 @@
 #include <utility>
 
 #include "catalog/layout.h"
+#include "config/block_length.h"
 #include "processing/piece.h"
 
 namespace trainline {
 namespace {
-
-// Its summary and evidence. That of an attempt's first train is allowed for below.
-constexpr std::uint64_t kMemoryForModulesTrain = 1 << 10;
 
 // An attempt's own state is not in the memory that it reserves, so tiny trains are counted too.
 std::uint64_t most_open_trains(std::uint64_t memory) {

@@ -136,6 +136,9 @@ TEST_F(Load, BlocksFollowTheRateAndFitTheMemory) {
   EXPECT_EQ(trains("frames_per_train = 1, rows = 512, cols = 1024, train_rate_hz = 2000"), 32);
   EXPECT_EQ(trains(small + "2000", "storage_memory_gb = 0.0003"), 8);
   EXPECT_EQ(trains(small + "2000", "builder_memory_gb = 0.005"), 4);
+  EXPECT_EQ(trains("frames_per_train = 1, rows = 2, cols = 8, train_rate_hz = 2000",
+                   "builder_memory_gb = 0.0001"),
+            1);
   EXPECT_EQ(trains(small + "2000, buffer_s = 0.1"), 16);
 }
 
