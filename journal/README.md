@@ -31,7 +31,11 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Copies are paid from the bandwidth that is left](paying-for-copies.md) | Standing |
 | [Frames between nodes of one machine](shared-memory.md) | Standing |
 | [Keeping where the time goes, and naming what holds trains up](phases-and-delays.md) | Standing |
-| [Blocks of trains](blocks.md) | Built, and off by default |
+| [Blocks of trains](blocks.md) | Standing |
+| [Timeouts on links whose queues are deep](lag.md) | Standing |
+| [Blanks stay in the front-ends](veto-before-the-wire.md) | Standing |
+| [Sources in blocks](sources-in-blocks.md) | Standing |
+| [A planned absence, and a spare](planned-absence.md) | Standing |
 
 ## Detectors, train IDs and time
 
@@ -51,6 +55,8 @@ One file for each design decision: the problem, the options with their numbers, 
 | [An intake that keeps up at kilohertz](socket-buffer.md) | Standing |
 | [Trains that no header ties to a trigger](unverified-trains.md) | Standing |
 | [Armed runs, and frames that take no constants](armed-runs.md) | Standing |
+| [Encoding frames where their packets landed](frames-in-packets.md) | Standing |
+| [Further detectors](further-detectors.md) | Standing |
 
 ## The catalog
 
@@ -95,6 +101,10 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Trains that lack only parity, or copies of their constants, wait](waiting-below-the-floor.md) | Standing |
 | [Modules that take turns on storage](modules-by-turns.md) | Standing |
 | [Files and folders of a long run](long-run-folders.md) | Standing |
+| [A few copies of the ledger](ledger-copies.md) | Standing |
+| [Constants that storage has lost, and dark runs that took 48 s](lending-constants.md) | Standing |
+| [Parity of uneven pieces, and of a single one](parity-of-uneven-pieces.md) | Standing |
+| [Sealing pieces where they lie](sealing-where-pieces-lie.md) | Standing |
 
 ## Processing
 
@@ -120,7 +130,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [A cheap pass that clears most of a frame](spot-screen.md) | Standing |
 | [Constants only where they are used](constants-where-they-are-used.md) | Standing |
 | [Ice rings, and other parts that the search leaves out](ice-rings.md) | Standing |
-| [I(q) from running sums down the columns](radial-sums.md) | A kernel, not yet in use |
+| [I(q) from running sums down the columns](radial-sums.md) | Standing |
 
 ## Clients
 
@@ -175,6 +185,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Where the time goes after encoding once](after-encoding-once.md) | A record |
 | [The CPU of a train, after encoding once](cpu-of-a-train.md) | A record |
 | [The main job at full size, after encoding once](full-size-after-encoding-once.md) | A record |
+| [A whole shift in one run](a-whole-shift.md) | Standing |
 
 ## Checks and the build
 

@@ -27,6 +27,19 @@ So the system tests mostly wait, and their time falls with the number that run a
 
 The changes were not timed one by one. The fuzzers' speeds differ from 14 to 130,000 inputs a second, so one count for all would be either useless or take an hour. The slow ones get fewer.
 
+## Sources in groups
+
+CI had grown to 46 minutes, and to 59 on a slower machine. There, three files took these CPU-seconds:
+
+| | Clang, parsing alone | With AddressSanitizer | clang-tidy | GCC at `-O3` |
+|---|---|---|---|---|
+| `storage/retention.cpp` | 3.8 | 6.4 | 8.6 | 4.6 |
+| `client/runs/retune.cpp` | 5.9 | 12.9 | 13.5 | 8.3 |
+| A script of the simulator | 7.6 | 18.0 | 30.1 | 16.5 |
+
+Most of that is the same headers and templates, a thousand times over. So the sanitizers, the fuzzers and clang-tidy now take about 290 groups in place of 1,000 files. The program and its tests are still built file by file, which finds missing includes.
+CMake's own batches fail, since many files have the same names in their anonymous namespaces. `cmake/group_sources.py` keeps those apart. The price is that `misc-unused-using-decls` sees only files that are linted by name.
+
 ## Wrong guesses
 
 - A precompiled header made builds quicker while the redesigns were written, but hid two missing includes until GCC saw them.

@@ -98,9 +98,9 @@ Now a whole piece of up to 1 MiB gets a buffer of its own size.
 My first guess was the grants. They last for 40 ms and three round trips under load, and a link with loans reported no such time, so a sender that waited longer for a core would be granted ever less.
 Links now time their loans. That did nothing for the fault above: 24.4 s against 26.5. With stops of 60 ms and runs of 6 it gave 0.69 s against 1.04, and TCP 0.96, in one run each.
 
-## Before it becomes the default
+## As the default
 
-- Only the kills and pauses of front-ends, builders and storage nodes have been run with it, on small halls. They passed on both transports. It saves [about a tenth of the CPU](cpu-of-a-train.md#what-each-change-gained). `--profile small-shared` and `hall-shared` run the whole suite.
+- All system tests now run with it, and the kills and pauses of `test_shared_memory.py` on both transports. It saves [about a tenth of the CPU](cpu-of-a-train.md#what-each-change-gained). `--profile small-tcp` and `hall-tcp` run the whole suite over TCP.
 - A copy takes the sender's `mmap_lock` for reading. So a sender that is held up while it maps memory holds up its receivers' loops. And if it dies during a copy, its receiver may be the one that tears down its memory. The first showed in 1 of 10,000 samples of the builders' loops, and a loop waited to map memory in 6 more, against none over TCP. The second was not measured.
 - Where Yama's `ptrace_scope` is above 0, a hall without root stays on TCP, and only `shared_memory_bytes` shows it. `PR_SET_PTRACER` with the supervisor's pid should help. The test machine has no Yama.
 - A receiver copies all payloads whose messages came in one read, which can be a whole grant of 16 MB, before it turns to another link.

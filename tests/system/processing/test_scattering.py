@@ -10,6 +10,7 @@ from science import ADU_PER_PHOTON, result, stored
 
 from processing.test_spots import calibrated
 from trainline_check.rig import faults
+from trainline_check.rig.waiting import wait_for
 
 DISTANCE_MM, PIXEL_MM, WAVELENGTH, POLARISATION = 30, 0.2, 1.3, 0.9
 GEOMETRY = f"""
@@ -107,6 +108,18 @@ def test_curves_outlast_the_first_module_and_a_storage_node(rig, tmp_path):
     hall.cli("salvage", *folders, "--to", tmp_path / "out").ok()
     salvaged = trainline.open_run(tmp_path / f"out/r{run['run']:04}")
     np.testing.assert_array_equal([salvaged.iq(it) for it in salvaged.trains], curves)
+
+
+def test_a_fetch_without_frames_fails_if_curves_have_been_destroyed(rig, tmp_path):
+    hall = science.start(rig, GEOMETRY, dark=True, modules=1, trains_per_file=4)
+    run = science.record(hall, 24, "--integrate", *BINS, "--keep", "none")
+    faults.kill(hall, *(gone := ["storage-0", "storage-1", "storage-2"]))
+    for node in gone:
+        hall.wipe(node)
+    hall.revive(*gone)
+    wait_for("the loss", lambda: hall.cli("run", "show", run["run"]).one()["damaged_trains"])
+    reply = hall.cli("fetch", run["run"], tmp_path / "run", "--no-frames")
+    assert reply.code == 1 and "I(q)" in reply.err
 
 
 @pytest.mark.parametrize(("pixel", "brightest"), [("int32", 10**6), ("float32", 0.25)])

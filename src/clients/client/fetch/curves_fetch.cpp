@@ -117,4 +117,18 @@ void CurvesFetch::give_up_or_retry() {
   pieces_.clear();
 }
 
+std::optional<std::string> destroyed_curves(const Run& run, const Manifest::Selection& selection) {
+  if (!run.settings.integration) return std::nullopt;
+  // Only a partial train has its curves with another module than the first.
+  const ModuleSet keepers =
+      ModuleSet::first(run.tally.partial == 0 ? 1 : run.settings.shape.modules) - selection.modules;
+  std::vector<Damage::Span> spans = damage_of(run).spans;
+  std::erase_if(spans, [&](const Damage::Span& it) {
+    return (it.modules & keepers).empty() || it.last < selection.first || it.first > selection.last;
+  });
+  if (spans.empty()) return std::nullopt;
+  return fmt::format("the I(q) that was destroyed with the frames of trains between {} and {} is NaN",
+                     raw(spans.front().first), raw(spans.back().last));
+}
+
 }  // namespace trainline

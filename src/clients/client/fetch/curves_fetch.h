@@ -48,4 +48,7 @@ class CurvesFetch {
   std::string loss_;
 };
 
+// Names the trains whose curves may have been destroyed with a module that is not being fetched.
+std::optional<std::string> destroyed_curves(const Run& run, const Manifest::Selection& selection);
+
 }  // namespace trainline

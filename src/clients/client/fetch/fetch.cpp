@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "catalog/tracks.h"
+#include "client/fetch/curves_fetch.h"
 #include "client/fetch/descriptions.h"
 #include "client/fetch/fetch_folder.h"
 #include "client/fetch/fetch_plan.h"
@@ -414,6 +415,9 @@ class Fetch {
           "status` says what the run waits for",
           behind_end_ == TrainId{} ? "" : "DA01 and DA02 of ", raw(std::max(end, plan().begin())),
           raw(std::min(run.newest_decided, context_.manifest.selection.last)), raw(run.undecided)));
+    }
+    if (auto loss = destroyed_curves(run, context_.manifest.selection)) {
+      report_.losses.push_back(std::move(*loss));
     }
     clear_drafts(context_.folder, context_.manifest);
     context_.writer->end(report_.losses.empty() && !report_.more_to_come);
