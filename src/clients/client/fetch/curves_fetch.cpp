@@ -127,8 +127,9 @@ std::optional<std::string> destroyed_curves(const Run& run, const Manifest::Sele
     return (it.modules & keepers).empty() || it.last < selection.first || it.first > selection.last;
   });
   if (spans.empty()) return std::nullopt;
-  return fmt::format("the I(q) that was destroyed with the frames of trains between {} and {} is NaN",
-                     raw(spans.front().first), raw(spans.back().last));
+  return fmt::format(
+      "the I(q) that was destroyed with the frames of trains between {} and {} is NaN",
+      raw(spans.front().first), raw(spans.back().last));
 }
 
 }  // namespace trainline
