@@ -17,7 +17,7 @@
 namespace trainline {
 
 struct ImportRequest;
-struct SourceLedger;
+class SourceLedger;
 
 // What it leaves out follows from the detector and the geometry.
 struct IntegrationRequest {
