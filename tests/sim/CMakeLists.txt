@@ -199,7 +199,7 @@ plant_bug(held_train_called_missing recording/control/runs/suppliers.cpp
 plant_bug(summaries_of_two_tunings recording/builder/assembly.cpp
   "return summary.basis =="
   "return summary.basis.has_value() || summary.basis =="
-  "has wrong spots")
+  "lit pixels that its tuning does not give")
 plant_bug(dropped_gap recording/builder/missing_trains.cpp
   "all_.push_back({gap.trains,"
   "if (gap.trains.offset == 0) all_.push_back({gap.trains,"

@@ -43,6 +43,8 @@ class Checker {
   SavedTrains saved;
   // The script destroys more than parity covers. Removals are then judged by `saved` alone.
   bool expects_losses = false;
+  // The story has a fault or an overload. Otherwise no frame may be shed.
+  bool expects_shortage = false;
 
   void on_proposed(const Propose& propose);
   void on_commit(std::string_view entry);

@@ -170,6 +170,19 @@ void Checker::check_frames(const Run& run, const Train& train, const LedgerRow& 
     return world_.fail("{} has a result from another tuning than its own", name);
   }
 
+  // A train in doubt may have been filtered by a tuning that the catalog has forgotten.
+  const Tuning* tuning = &run.tuning_of(row);
+  if (verdict.train <= run.in_doubt_through &&
+      !was_made_with(verdict.attempt, run.tuning_of(verdict))) {
+    for (auto other = tunings_.begin(); other != tunings_.end(); ++other) {
+      // Its revision may have been used again since, for later trains.
+      if (!was_made_with(verdict.attempt, *other) || other->from > last) continue;
+      const auto has_begun = [&](const Tuning& it) { return it.from <= row.train; };
+      const auto own = std::find_if(std::reverse_iterator(other + 1), tunings_.rend(), has_begun);
+      if (own != tunings_.rend()) tuning = &*own;
+    }
+  }
+
   std::vector<std::vector<Frame>> frames(settings.shape.modules);
   std::vector<std::uint32_t> applied(settings.shape.modules);
   std::vector<std::uint32_t> lit(settings.shape.frames);
@@ -183,21 +196,9 @@ void Checker::check_frames(const Run& run, const Train& train, const LedgerRow& 
       constants = copy->bytes;
       if (settings.processing != Processing::raw) applied[module] = digest.crc;
     }
-    frames[module] = expected_frames(run, row.train, run.tuning_of(row), module, constants, lit);
+    frames[module] = expected_frames(run, row.train, *tuning, module, constants, lit);
   }
 
-  // A train in doubt may have been filtered by a tuning that the catalog has forgotten.
-  const Tuning* tuning = &run.tuning_of(row);
-  if (verdict.train <= run.in_doubt_through &&
-      !was_made_with(verdict.attempt, run.tuning_of(verdict))) {
-    for (auto other = tunings_.begin(); other != tunings_.end(); ++other) {
-      // Its revision may have been used again since, for later trains.
-      if (!was_made_with(verdict.attempt, *other) || other->from > last) continue;
-      const auto has_begun = [&](const Tuning& it) { return it.from <= row.train; };
-      const auto own = std::find_if(std::reverse_iterator(other + 1), tunings_.rend(), has_begun);
-      if (own != tunings_.rend()) tuning = &*own;
-    }
-  }
   std::vector<unsigned> kept;
   const Run* dark = catalog_.find(settings.dark_run);
   const ModuleSet seen =
@@ -252,6 +253,9 @@ void Checker::check_frames(const Run& run, const Train& train, const LedgerRow& 
   const std::vector<FrameReason> reasons = recorded_reasons(row, first);
   if (!reasons.empty() && std::ranges::count(reasons, FrameReason::shed) != row.shed_frames) {
     return world_.fail("{} has other frames shed than its ledger says", name);
+  }
+  if (row.shed_frames != 0 && !expects_shortage) {
+    return world_.fail("{} has shed frames in a hall that is short of nothing", name);
   }
   if (row.shed_frames != 0 && index) {
     const std::vector<unsigned> due = std::exchange(kept, {});

@@ -151,6 +151,7 @@ class Scenario {
   Result play(Focus focus) {
     is_amid_faults_ = focus == Focus::outages;
     queues_runs_ = focus == Focus::queues;
+    hall_.checker.expects_shortage = weather_ != Weather::calm || focus == Focus::outages;
     slow_builders_ports();
     if (focus == Focus::machines) {
       for (Disk& disk : hall_.disks) disk.drives = random_.between(1, 4);
@@ -537,6 +538,7 @@ class Scenario {
       // These frames are so noisy that only a high dispersion leaves them a background.
       const auto strictness = static_cast<unsigned>(retune.tuning.hit_percent);
       retune.tuning.spots = {1 + strictness % 2, 1, 1, 1 + strictness * 9.0};
+      retune.tuning.lit_photons += strictness * 3.0;
       // It was held up on its way to a control node, or else on its way into the log.
       if (late == 0s || random_.percent(50)) return mirror.propose({retune});
       if (hall_.checker.is_confirmed())

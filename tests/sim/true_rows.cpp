@@ -36,14 +36,14 @@ void read_module(const Verdict& verdict, unsigned module, LedgerRow& row) {
 auto gist_of(const LedgerRow& row) {
   return std::tuple(row.train, row.offset, row.outcome, row.reason, row.modules, row.out_of_step,
                     row.lost_packets, row.frames, row.triggered_at, row.time_quality, row.attempt,
-                    row.result.has_value());
+                    row.result.has_value(), row.shed_frames);
 }
 
 }  // namespace
 
 LedgerRow true_row(const Verdict& verdict, std::uint32_t offset, std::uint64_t step) {
   const bool is_single = verdict.block.count == 0;
-  BlockTrain own{verdict.frames, verdict.triggered_at, verdict.time_quality};
+  BlockTrain own{verdict.frames, verdict.triggered_at, verdict.time_quality, verdict.shed_frames};
   if (!is_single) own = verdict.block.trains.empty() ? BlockTrain{} : verdict.block.trains[offset];
   LedgerRow row{.train = verdict.train + offset * step,
                 .reason = verdict.reason,
@@ -74,6 +74,7 @@ LedgerRow true_row(const Verdict& verdict, std::uint32_t offset, std::uint64_t s
   if (is_whole && !is_single) row.reason = Reason::none;
   row.attempt = verdict.attempt;
   row.frames = own.frames;
+  row.shed_frames = own.shed_frames;
   row.pieces = verdict.pieces;
   row.layout = verdict.layout;
   row.result = verdict.results.empty() ? verdict.result : verdict.results.at(offset);

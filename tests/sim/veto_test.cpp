@@ -15,6 +15,20 @@ class Veto : public Script {
   static inline const StartRequest kRequest{.trains = 120, .audited_per_million = kMillion / 100};
 
   Hall& open_hall() { return open(crystal_hall(4, 6, 5)); }
+  Hall& open_short_hall() {
+    Hall& hall = open_hall();
+    hall.checker.expects_shortage = true;
+    return hall;
+  }
+  Hall& open_hall_of_blocks() {
+    Plan plan = crystal_hall(4, 3, 4);
+    plan.config.detector.shape.frames = 1;
+    plan.config.detector.beat.period = 5ms;
+    plan.config.hall.block_trains = 8;
+    plan.config.hall.builder_memory_bytes *= 8;
+    plan.config.hall.storage_memory_bytes *= 8;
+    return open(plan);
+  }
 
  private:
   Crystals scene_;
@@ -35,7 +49,7 @@ TEST_P(Veto, BlanksStayInTheFrontEndsWhileBuildersDieAndSettingsChange) {
 }
 
 TEST_P(Veto, WithoutAFrontEndUnjudgedFramesAreShedAndNoHit) {
-  CrystalRun recording(open_hall(), 3 * kTooSlow, {.trains = 45});
+  CrystalRun recording(open_short_hall(), 3 * kTooSlow, {.trains = 45});
   recording.lose_frontend(5s);
   const CrystalRun::Figures figures = recording.finish();
   EXPECT_EQ(recording.run().tally.lost, 0U);
@@ -44,7 +58,7 @@ TEST_P(Veto, WithoutAFrontEndUnjudgedFramesAreShedAndNoHit) {
 }
 
 TEST_P(Veto, WithoutControlNodesBlanksInDoubtAreShedAndNoHit) {
-  CrystalRun recording(open_hall(), 3 * kTooSlow, {.trains = 45});
+  CrystalRun recording(open_short_hall(), 3 * kTooSlow, {.trains = 45});
   recording.lose_control(5s);
   const CrystalRun::Figures figures = recording.finish();
   EXPECT_EQ(recording.run().tally.complete, 45U);
@@ -53,7 +67,7 @@ TEST_P(Veto, WithoutControlNodesBlanksInDoubtAreShedAndNoHit) {
 }
 
 TEST_P(Veto, AnAdoptedTrainStillSaysWhatItHasShed) {
-  Hall& hall = open_hall();
+  Hall& hall = open_short_hall();
   CrystalRun recording(hall, 3 * kTooSlow, {.trains = 45});
   std::map<TrainId, std::map<AttemptId, std::uint32_t>> shed;
   hall.network.tap = [&](NodeId from, NodeId /*to*/, const Message& message) {
@@ -104,19 +118,28 @@ TEST_P(Veto, APausedFrontEndCostsNoOtherModule) {
 }
 
 TEST_P(Veto, BlocksArePulledByTheFrame) {
-  Plan plan = crystal_hall(4, 3, 4);
-  plan.config.detector.shape.frames = 1;
-  plan.config.detector.beat.period = 5ms;
-  plan.config.hall.block_trains = 8;
-  plan.config.hall.builder_memory_bytes *= 8;
-  plan.config.hall.storage_memory_bytes *= 8;
-  CrystalRun recording(open(plan), 0.01, {.trains = 900});
+  CrystalRun recording(open_hall_of_blocks(), 0.01, {.trains = 900});
   recording.until_second(2);
   recording.lose_builder();
   const CrystalRun::Figures figures = recording.finish();
   EXPECT_EQ(recording.run().tally.complete, 900U);
   EXPECT_EQ(figures.kept_hits, figures.hits);
   EXPECT_LT(figures.from_frontends, 0.1);
+}
+
+// The late module shows that the dead one's frames are not needed, so the choice ends the last wait.
+TEST_P(Veto, AFrontEndDiesWhileAnotherIsPaused) {
+  Hall& hall = open_hall_of_blocks();
+  hall.checker.expects_shortage = true;
+  CrystalRun recording(hall, 0.01, {.trains = 600});
+  recording.until_second(0.5);
+  const Fault paused = pause(hall, frontend_node(2));
+  hall.wait(hall.config.detector.buffer / 8);
+  const Fault dead = crash(hall, frontend_node(0));
+  suffer(paused, hall.config.detector.buffer / 4);
+  suffer(dead, 500ms);
+  recording.finish();
+  EXPECT_EQ(recording.run().tally.lost, 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, Veto, kScriptSeeds);

@@ -106,9 +106,16 @@ void Attempt::advance() {
     const Reason first = missing_.why_lacking().reason();
     abandon(std::ranges::count(kNoBuilder, first) != 0 ? first : Reason::overload);
   }
-  if (phase_ <= Phase::pulling && steps_.empty() && !evidence_.empty()) check_step_of_modules();
+  check_step_of_modules();
   if (phase_ == Phase::polling) advance_polling();
-  if (shortlist_ && (phase_ == Phase::pulling || phase_ == Phase::processing)) choose();
+  if (shortlist_ && (phase_ == Phase::pulling || phase_ == Phase::processing)) {
+    choose();
+    // A choice can end the wait for the last answer, and the steps are grounds for the choice.
+    if (steps_.empty()) {
+      check_step_of_modules();
+      if (!steps_.empty()) choose();
+    }
+  }
   if (phase_ == Phase::pulling) advance_pulling();
   if (phase_ == Phase::processing) advance_processing();
   if (phase_ == Phase::storing) advance_storing();
@@ -116,6 +123,7 @@ void Attempt::advance() {
 }
 
 void Attempt::check_step_of_modules() {
+  if (phase_ > Phase::pulling || !steps_.empty() || evidence_.empty()) return;
   if (const Run* run = context_.catalog.find(train_.run)) evidence_.recall_slips(*run);
   if (!asking_.empty()) return;
   BlockStep::Outcome found = evidence_.check();

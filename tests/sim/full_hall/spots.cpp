@@ -28,6 +28,7 @@ void play(const Options& options) {
   const Crystals scene;
   World world(options.seed, options.traces ? Trace::events : Trace::off);
   Hall hall(world, crystal_hall(options.modules, options.builders, options.storage));
+  hall.checker.expects_shortage = true;
   hall.await_rest(900s);
   hall.wait(600ms);
   CrystalRun recording(hall, kBrightGbitS / options.gbit_s,
