@@ -29,7 +29,7 @@ The count of shed frames was first only in a train's results. Adoption and a lat
 
 Counts cannot be measured again, so a `photons` train had no results if its front-end had missed a change. Waiting for the front-ends in `tune` does not help one that is cut off. Sending lossless frames whenever the catalog is out of reach would leave no known hits in a control outage.
 
-So the front-end keeps the raw frames of its newest `buffer_s` of trains until their verdicts, as it did already for detectors with their own IDs. Its offer names the basis of its counts. A builder with another asks for a lossless encoding, and finishes that as it does any other.
+So the front-end keeps the raw frames of its newest `buffer_s` of trains until their verdicts, as it did already for detectors with their own IDs. Its offer names the basis of each train's counts, since a tuning can begin inside a block. A builder with another asks for a lossless encoding, and finishes that as it does any other.
 
 ## Figures
 

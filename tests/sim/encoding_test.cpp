@@ -48,8 +48,8 @@ class Encoding : public Script {
     };
   }
   // It holds from the run's 20th train on, and one front-end hears of it only after the run.
-  const trainline::Run& record_with_unheard_tuning(Processing processing) {
-    Hall& hall = open();
+  const trainline::Run& record_with_unheard_tuning(Processing processing, Plan plan = small_hall()) {
+    Hall& hall = open(std::move(plan));
     take_dark();
     const auto& run = start({.trains = kTrains, .processing = processing, .keep = Keep::hits});
     until_trigger(run.first + 10);
@@ -162,6 +162,14 @@ TEST_P(Encoding, CountsOfAnOldTuningAreMadeAgainFromTheirRawFrames) {
   for (TrainId train = run.first + 20; train <= run.last.value(); ++train) {
     EXPECT_EQ(verdict(run, train).frames, verdict(run, train).result.value().hits);
   }
+}
+
+// Of two sizes of cell, so that the tuning begins inside a block under most seeds.
+TEST_P(Encoding, CountsAreMadeAgainIfTheTuningBeginsInsideABlock) {
+  Plan plan = small_hall();
+  plan.config.detector.beat.period = 20ms;
+  plan.config.hall.trains_per_file = plan.config.hall.block_trains = 7 + GetParam() % 2;
+  EXPECT_EQ(with_results(record_with_unheard_tuning(Processing::photons, plan)), kTrains);
 }
 
 TEST_P(Encoding, TheJobsOfALongTrainMayEndInAnyOrder) {

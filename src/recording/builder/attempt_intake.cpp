@@ -34,11 +34,9 @@ void Attempt::on_offer(unsigned module, const Offer& offer) {
     advance();
     return;
   }
-  const auto is_in_tune = [&](std::uint32_t basis) {
-    return std::ranges::any_of(assembly_->recipes(),
-                               [&](const Recipe* it) { return it->bases[module] == basis; });
-  };
-  if (!std::ranges::all_of(offer.recountable, is_in_tune)) {
+  for (std::size_t at = 0; at < std::min(offer.recountable.size(), offsets->size()); ++at) {
+    const std::uint32_t basis = offer.recountable[at];
+    if (basis == 0 || basis == assembly_->train((*offsets)[at]).recipe()->bases[module]) continue;
     context_.delivery.host.send(frontend_node(module), Recount{train_});
     return on_later(module);
   }

@@ -93,10 +93,15 @@ void Contents::describe(Offer& offer) const {
   offer.size = static_cast<std::uint32_t>(sent.size());
   offer.summary = {sent.summary_bytes(), sent.summary_crc()};
   offer.gaps = gaps_;
+  // One for each train of the fragment, and 0 for those that cannot be counted again.
+  std::size_t place = 0;
   for (const SharedTrain& train : trains_) {
-    if (!train || !train->can_be_recounted()) continue;
-    const std::uint32_t basis = train->encoded.summary.basis.value();
-    if (std::ranges::count(offer.recountable, basis) == 0) offer.recountable.push_back(basis);
+    if (!train) continue;
+    if (train->can_be_recounted()) {
+      offer.recountable.resize(kept_);
+      offer.recountable[place] = train->encoded.summary.basis.value();
+    }
+    ++place;
   }
   const auto evidence = parts_of(trains_, &KeptTrain::evidence);
   set_evidence(offer, std::span(evidence.data(), evidence.size()));
