@@ -48,7 +48,8 @@ class Encoding : public Script {
     };
   }
   // It holds from the run's 20th train on, and one front-end hears of it only after the run.
-  const trainline::Run& record_with_unheard_tuning(Processing processing, Plan plan = small_hall()) {
+  const trainline::Run& record_with_unheard_tuning(Processing processing,
+                                                   Plan plan = small_hall()) {
     Hall& hall = open(std::move(plan));
     take_dark();
     const auto& run = start({.trains = kTrains, .processing = processing, .keep = Keep::hits});

@@ -127,7 +127,8 @@ TEST_P(Veto, BlocksArePulledByTheFrame) {
   EXPECT_LT(figures.from_frontends, 0.1);
 }
 
-// The late module shows that the dead one's frames are not needed, so the choice ends the last wait.
+// The late module shows that the dead one's frames are not needed, so the choice ends the last
+// wait.
 TEST_P(Veto, AFrontEndDiesWhileAnotherIsPaused) {
   Hall& hall = open_hall_of_blocks();
   hall.checker.expects_shortage = true;
