@@ -37,7 +37,7 @@ class TrackGathering {
   using Decode = std::function<void(const std::vector<Bytes>& pieces, Sources& into)>;
 
   bool begin_next(const Run& track);
-  void ask(const Run& track, const Verdict& verdict, std::vector<LedgerRow> rows);
+  void ask(const Run& track, const Verdict& verdict, const std::vector<LedgerRow>& rows);
   [[nodiscard]] Decode decoder_of(const Run& track, const std::vector<LedgerRow>& rows) const;
   void miss(TrainId train, std::string why);
 

@@ -16,7 +16,8 @@ SourceReader::SourceReader(const std::filesystem::path& folder, RunId track)
 SourceReader::OpenFile& SourceReader::open(std::size_t file) {
   if (!open_ || open_->number != file) {
     Seal seal = index_.seal_of(index_.files[file].at(0));
-    open_ = {.number = file, .stretches = seal.stretches(), .seal = std::move(seal)};
+    std::vector<PieceStretch> stretches = seal.stretches();
+    open_ = {.number = file, .stretches = std::move(stretches), .seal = std::move(seal)};
   }
   return *open_;
 }
