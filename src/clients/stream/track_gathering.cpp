@@ -86,7 +86,8 @@ bool TrackGathering::begin_next(const Run& track) {
   }
 }
 
-void TrackGathering::ask(const Run& track, const Verdict& verdict, const std::vector<LedgerRow>& rows) {
+void TrackGathering::ask(const Run& track, const Verdict& verdict,
+                         const std::vector<LedgerRow>& rows) {
   const Decode decode = decoder_of(track, rows);
   if (!decode) return;
   ModuleSet modules;
