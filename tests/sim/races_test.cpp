@@ -214,6 +214,7 @@ TEST_P(Race, ABuilderCrashesWithTwentyHalfAssembledTrains) {
   Plan plan = small_hall();
   plan.config.hall.builders = 2;
   plan.config.detector.beat.period = 5ms;
+  plan.travels_singly = true;
   Hall& hall = open(plan);
   std::set<TrainKey> begun;
   hall.network.tap = [&](NodeId from, NodeId to, const Message& message) {
