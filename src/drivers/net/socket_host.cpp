@@ -267,7 +267,8 @@ class SocketHost::Loop final : public net::Link::Owner {
   void time_round_trips(NodeId id) {
     if (id == self_ || id.role == Role::client || !lag_.is_due(id, now())) return;
     const Peer& peer = peers_.at(id);
-    if (!peer.for_bulk().leaves_machine()) return;
+    // It counts too, or one slow machine could pass for the usual.
+    if (!peer.for_bulk().leaves_machine()) return lag_.note(id, 0ns, 0ns, now());
     for (const auto& link : peer.links) {
       const net::Sending sending = link->sending();
       lag_.note(id, sending.round_trip, sending.deviation, now());

@@ -300,7 +300,7 @@ void Builder::describe(nlohmann::json& status) {
                  {"warnings", warnings},
                  {"drained", open_blocks() == 0},
                  {"open_trains", attempts_.trains() + trains_in(verdicts_)},
-                 {"assembling_trains", attempts_.load().assembling},
+                 {"assembling_trains", attempts_.assembling_trains()},
                  {"reserved_bytes", attempts_.load().reserved},
                  {"memory_bytes", config_.hall.builder_memory_bytes},
                  {"granted_bytes", grants_.bytes_in_flight()},

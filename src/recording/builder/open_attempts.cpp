@@ -84,6 +84,14 @@ OpenAttempts::Load OpenAttempts::load() {
           .storing = trains_in(Line::storing).size() + trains_in(Line::overdue).size()};
 }
 
+std::size_t OpenAttempts::assembling_trains() const {
+  std::size_t trains = 0;
+  for (const auto& [key, open] : all_) {
+    if (open.attempt.phase() <= Attempt::Phase::pulling) trains += std::max(key.count, 1U);
+  }
+  return trains;
+}
+
 // Attempts pull oldest first, and copies last. Beyond the head, each counts as an average one.
 double OpenAttempts::backlog_through(TrainKey train) {
   const double total = load().backlog;

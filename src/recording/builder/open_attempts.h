@@ -65,6 +65,7 @@ class OpenAttempts {
   [[nodiscard]] TrainKey key_of(const PieceKey& piece) const;
   // In all of their blocks.
   [[nodiscard]] std::size_t trains() const { return trains_; }
+  [[nodiscard]] std::size_t assembling_trains() const;  // It visits every attempt.
 
   [[nodiscard]] Load load();
   // Those that have yet to get this module or to do without it.

@@ -152,10 +152,10 @@ def test_the_master_file_is_valid_and_shows_all_modules(crystal, tmp_path):
 
 
 def test_a_long_run_reads_right_with_the_usual_limit_on_open_files(rig, tmp_path):
-    sizes = {"modules": 4, "frames": 1, "rows": 4, "cols": 16, "trains_per_file": 1}
+    sizes = {"modules": 4, "frames": 1, "rows": 4, "cols": 16, "trains_per_file": 2}
     hall = science.start(rig, BEAM, rate_hz=50, **sizes)
     science.record(hall, 8, "--dark")
-    run = science.record(hall, 270, "--processing", "photons")
+    run = science.record(hall, 540, "--processing", "photons")
     *masters, _ = hall.cli("fetch", run["run"], tmp_path / "long").one()["crystallography"]
     assert len(list((tmp_path / "long").glob("*AGIPD*.h5"))) > 1024
     script = f"""

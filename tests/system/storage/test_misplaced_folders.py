@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import json
 import shutil
+from contextlib import suppress
 import subprocess
 from contextlib import contextmanager
 
@@ -30,7 +31,11 @@ def contents(folder):
         if path.is_file() and ("runs" in path.parts or path.name == "identity.json")
     ]
     assert files
-    return {path.relative_to(folder): hashlib.sha256(path.read_bytes()).digest() for path in files}
+    found = {}
+    for path in files:
+        with suppress(FileNotFoundError):  # A running node renames a file as it seals it.
+            found[path.relative_to(folder)] = hashlib.sha256(path.read_bytes()).digest()
+    return found
 
 
 def swap(hall, pairs):
