@@ -4,9 +4,8 @@ import hashlib
 import itertools
 import json
 import shutil
-from contextlib import suppress
 import subprocess
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import expect
 import pytest
