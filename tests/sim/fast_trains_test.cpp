@@ -64,11 +64,13 @@ TEST_P(FastTrains, AreRebuiltBesideARunFasterThanTheyCame) {
 
 TEST_P(FastTrains, AreRebuiltThoughAHelperFailsMeanwhile) {
   Hall& hall = open_at_a_kilohertz();
-  const auto& run = start(2000);
+  const auto& run = start(6000);
   rest();
+  const std::size_t files = hall.disks[1].image().files.size();
   swap_disk(hall, 1, {}).heal();
   until([&] { return !hall.disks[1].image().files.empty(); });
   hall.wait(world.random.between(0ms, 100ms));
+  ASSERT_LT(hall.disks[1].image().files.size(), files);
   suffer(GetParam() % 2 == 0 ? pause(hall, storage_node(0)) : crash(hall, storage_node(0)), 3s);
   rest();
   until([&] { return hall.network.linked(*hall.machine(kClient).process, storage_node(0)); });
