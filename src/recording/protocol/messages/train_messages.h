@@ -38,7 +38,7 @@ struct Offer {
   // of the fragment's later trains (protocol/block_evidence.h).
   std::vector<BlockGap> gaps;
   std::vector<Evidence> block_evidence;
-  // Each TrainSummary::basis of those counts whose raw frames the front-end still has.
+  // For each train, TrainSummary::basis of its counts, or 0 if the front-end cannot count again.
   std::vector<std::uint32_t> recountable;
 };
 
