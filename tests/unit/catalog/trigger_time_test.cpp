@@ -66,8 +66,8 @@ TEST_F(TriggerTime, ARunWaitsForItsLastTrainWhateverTheClockSays) {
 TEST(TriggerTimeOfAnOldRun, IsThatOfItsAnchors) {
   const RunSettings old{.beat = {100ms, {{TrainId{10}, kNoon}, {TrainId{20}, kNoon + 5s, 90ms}}},
                         .identified_by = IdentifiedBy::inference};
-  EXPECT_EQ(trigger_time(old, {.train = TrainId{19}}), kNoon + 900ms);
-  EXPECT_EQ(trigger_time(old, {.train = TrainId{22}}), kNoon + 5180ms);
+  EXPECT_EQ(trigger_time(old, Verdict{.train = TrainId{19}}), kNoon + 900ms);
+  EXPECT_EQ(trigger_time(old, Verdict{.train = TrainId{22}}), kNoon + 5180ms);
 }
 
 }  // namespace
