@@ -52,6 +52,7 @@ def timing(cli: Client, run: Recording) -> Iterator[Json]:
         "phases": summary["phases"],
         "finished_s": _finishes(after, first),
         "nodes": _activity(before, during),
+        "lag_s": _lags(during),
         "delays": [delay["text"] for delay in summary["delays"]],
     }
 
@@ -69,6 +70,15 @@ def _finishes(status: Status, first: float) -> Json:
             spread = {key: times[math.ceil(p * len(times)) - 1][0] for key, p in _POINTS.items()}
             finishes[role] = spread | {"last_node": times[-1][1]}
     return finishes
+
+
+def _lags(status: Status) -> Json:
+    """By role, what its nodes add to their timeouts."""
+    lags = defaultdict(list)
+    for node in status.values():
+        if "lag_s" in node:
+            lags[node["role"]].append(node["lag_s"])
+    return {role: {"median": median(its), "max": max(its)} for role, its in lags.items()}
 
 
 def _rates(before: Json, after: Json) -> dict[str, float]:
@@ -140,6 +150,11 @@ def table_text(table: Json) -> str:
                 (role, *(float(it[name]) for name in columns), threads(it))
                 for role, it in table["nodes"].items()
             ),
+        ),
+        *(
+            f"The lag of {role} nodes was {lag['median']:.2f} s, and {lag['max']:.2f} s at most."
+            for role, lag in table["lag_s"].items()
+            if lag["max"]
         ),
         *(table["delays"] or ["The hall noted no delay."]),
     ]

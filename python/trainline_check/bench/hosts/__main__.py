@@ -10,6 +10,7 @@ hold for every step. Each step begins with `then`, and may change any of them:
 
   fan-in     plain TCP: one builder takes a train from the front-ends
   fan-out    plain TCP: one builder sends a piece to each storage node
+  both-ways  plain TCP: one builder does both at once
   pattern    plain TCP: all builders do both at once, as fast as they can
   trainline  records a run with offset correction and parity, and checks the stored pixels
   peer       the same with ZeroMQ, bitshuffle-LZ4 and libhdf5, and no parity
@@ -41,6 +42,7 @@ from .step import Step, layout_of
 _MEASURES: dict[str, Callable[[Step], Iterator[Json]]] = {
     "fan-in": tcp.measure_fan_in,
     "fan-out": tcp.measure_fan_out,
+    "both-ways": tcp.measure_both_ways,
     "pattern": tcp.measure_pattern,
     "trainline": trainline.measure,
     "peer": peer.measure,
@@ -79,7 +81,7 @@ def _make_parser() -> argparse.ArgumentParser:
 
     add = parser.add_argument_group("plain TCP").add_argument
     add("--at-once", type=int, nargs="+", default=[1, 2, 4, 8, 16], help="a builder's transfers")
-    add("--trains", type=int, default=3, help="that `fan-in` and `fan-out` time")
+    add("--trains", type=int, default=3, help="that a step of one builder times")
     add("--idle-s", type=float, default=0, help="before each of those trains")
     add("--unpacked", action="store_true", help="front-ends send raw fragments")
     add("--congestion", default="cubic", help="TCP's congestion control")

@@ -90,6 +90,40 @@ def _measure_fan(
         yield step.party.take_step(partial(measure, at_once))
 
 
+def measure_both_ways(step: Step) -> Iterator[Json]:
+    """The first builder takes a train while it sends a piece to each storage node."""
+    options, sizes, hub = step.options, _Sizes.of(step), step.options.builders[0]
+    ways = {
+        "in": (options.frontends, Links.pull, sizes.fragment),
+        "out": (options.storage, Links.push, sizes.piece),
+    }
+
+    def time_trains(links: Links, at_once: int) -> list[list[float]]:
+        transfers = [
+            [partial(move, links, links.connect(host), size) for host in hosts]
+            for hosts, move, size in ways.values()
+        ]
+        time_way = partial(_time_all, at_once=at_once)
+        with ThreadPoolExecutor(len(ways)) as pool:
+            trains = [list(pool.map(time_way, transfers)) for _ in range(1 + options.trains)]
+        return trains[1:]  # With the first, the connections find their speed.
+
+    def measure(at_once: int) -> Json:
+        with _links(step, max(sizes.fragment, sizes.piece)) as links:
+            mine = time_trains(links, at_once) if step.party.me == hub else None
+            trains = step.party.meet("figures", mine)[hub]
+        setup = [
+            f"{len(hosts)} x {size / 1e6:.1f} MB {way}" for way, (hosts, _, size) in ways.items()
+        ]
+        return {"setup": f"{', '.join(setup)}, {at_once} at once"} | {
+            f"{way}_s": {"median": median(times), "max": max(times)}
+            for way, times in zip(ways, zip(*trains, strict=True), strict=True)
+        }
+
+    for at_once in options.at_once:
+        yield step.party.take_step(partial(measure, at_once))
+
+
 def measure_pattern(step: Step) -> Iterator[Json]:
     """Every builder takes trains and sends their pieces to storage, as fast as it can."""
     options, sizes, layout = step.options, _Sizes.of(step), step.layout
