@@ -186,6 +186,8 @@ One file for each design decision: the problem, the options with their numbers, 
 | [The CPU of a train, after encoding once](cpu-of-a-train.md) | A record |
 | [The main job at full size, after encoding once](full-size-after-encoding-once.md) | A record |
 | [A whole shift in one run](a-whole-shift.md) | Standing |
+| [One machine, with blocks and shared memory as the default](after-blocks.md) | Standing |
+| [Lag on separate machines](lag-on-separate-machines.md) | Standing |
 
 ## Checks and the build
 

@@ -15,6 +15,7 @@ namespace trainline::sim {
 namespace {
 
 constexpr unsigned kRate = 2000;
+// These costs hide known issues 2.38 and 2.45, which real builders show (journal/after-blocks.md).
 // At each end. They stand for the system calls and the pixels, which are not counted.
 constexpr double kBlocksForAMessage = 500;
 constexpr double kBlocksForAByte = 10;
