@@ -2,8 +2,8 @@
 
 One file for each design decision: the problem, the options with their numbers, and what failed. Each describes the code as it was then.
 
-[`bugs`](bugs) has the stories of single bugs. Those about merges, guessed train IDs, anchors and unfinished settings concern code that is gone.
-[`alternatives`](alternatives) has the designs that lost.
+[`bugs`](bugs/README.md) has the stories of single bugs. Those about merges, guessed train IDs, anchors and unfinished settings concern code that is gone.
+[`alternatives`](alternatives/README.md) has the designs that lost.
 
 ## Builders and the network
 
@@ -18,7 +18,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Transfers that stall, and a port that stays busy](stalls.md) | Standing |
 | [The transport](transport.md) | Standing |
 | [One builder across a switch](one-builder.md) | Standing |
-| [Several slow builders](slow-builders.md) | Standing |
+| [Several slow builders](slow-builders.md) | Replaced by [promised-finish-times](promised-finish-times.md) |
 | [Delivery from builders to storage](delivery.md) | Standing |
 | [Overload](overload.md) | Standing |
 | [A thousand trains a second](fast-trains.md) | Standing |
@@ -199,8 +199,8 @@ One file for each design decision: the problem, the options with their numbers, 
 | [An independent check](independent-check.md) | A record |
 | [The check before 0.4.0](check-before-0.4.0.md) | A record |
 | [Rare test failures](steady-tests.md) | Standing |
-| [UDP detectors on a busy machine](bugs/detectors-on-a-busy-machine.md) | Standing |
-| [Rare failures of the console's and the devices' tests](bugs/console-and-device-test-races.md) | Standing |
+| [UDP detectors on a busy machine](bugs/checks/detectors-on-a-busy-machine.md) | Standing |
+| [Rare failures of the console's and the devices' tests](bugs/checks/console-and-device-test-races.md) | Standing |
 | [Build time](build-time.md) | Replaced in part by [repeatable-ci](repeatable-ci.md) |
 | [A check of the redesigns](check-of-the-redesigns.md) | A record |
 | [A check of sources and spots](check-of-sources-and-spots.md) | A record |
@@ -209,7 +209,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [The check of 0.5.0 as released](check-of-0.5.0.md) | A record |
 | [A check of the fixes after 0.5.0](check-of-the-second-fixes.md) | A record |
 | [A check of the steadied tests](check-of-steadied-tests.md) | A record |
-| [CI that repeats itself](repeatable-ci.md) | Replaced in part by [a stalling disk](bugs/refused-by-a-stalling-disk.md) |
+| [CI that repeats itself](repeatable-ci.md) | Replaced in part by [a stalling disk](bugs/checks/refused-by-a-stalling-disk.md) |
 | [The finer rules of 0.5.0, which left the manual](finer-rules.md) | Standing |
 | [What new seeds found before 0.5.0](seeds-before-0.5.0.md) | A record |
 | [What the redesigns show](what-the-redesigns-show.md) | A record |

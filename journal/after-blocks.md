@@ -36,7 +36,7 @@ The JUNGFRAU's largest part is now storage, which writes two copies to a disk in
 ## Short processors, on real processes
 
 With blocks, the simulator's tests of slow processors failed, and their cost model was then changed until they passed. It now charges for bytes as well as messages.
-A second reader judged that this eases the tests. With [the older costs](alternatives/processors-without-bytes.patch), builders at twice their capacity save 37% of it, storage saves 2%, the front-ends' case does not end, and both stalls of storage lose trains.
+A second reader judged that this eases the tests. With [the older costs](alternatives/builders/processors-without-bytes.patch), builders at twice their capacity save 37% of it, storage saves 2%, the front-ends' case does not end, and both stalls of storage lose trains.
 That model is not fair to blocks either: it halves a node's whole work, of which much no longer depends on the rate. So `bench/overload` asks real processes. All nodes of one role share one core, with 18 modules of 32 × 64. Each figure is one run of 12 s.
 
 | Role | Round | Offered, and saved complete, in trains a second |

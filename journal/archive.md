@@ -71,7 +71,7 @@ waited in the reading threads' queue, behind whole files, while it counted as a 
 ## With a node dead
 
 Every train is read twice: once for its own modules, and once to rebuild the dead node's. Wrong guess: that this was why such an export made a quarter of the limit.
-[A patch](alternatives/export-whole-ranges.patch) gives the whole range to the node that rebuilds, so that each train is read once. One export each, with 8 nodes, disks of 10 MB/s and a load over 100:
+[A patch](alternatives/storage/export-whole-ranges.patch) gives the whole range to the node that rebuilds, so that each train is read once. One export each, with 8 nodes, disks of 10 MB/s and a load over 100:
 
 | MB/s, of a limit of 70 for seven disks | With repair put off (`--repair-after 1000`) | With repair |
 |---|---|---|

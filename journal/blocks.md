@@ -19,7 +19,7 @@ So a block must sometimes end early, and that is a decision. A front-end cannot 
 | Refuse | Ends there, and the next begins with the next train | The later verdict is refused, and its other trains are built again |
 | **Trim** | The same | The later verdict counts for the trains that have none yet |
 
-`alternatives/block_cuts.py` models the cuts, the catalog and the buffers, with no links, pixels or builders. Storing takes 50 to 100 ms. In its fault, two front-ends choose builders for 1 s, during a stall of 3 s of the control nodes. The buffers last 2 s. Each figure is the worst or the sum of 50 seeds of 8 s.
+`alternatives/builders/block_cuts.py` models the cuts, the catalog and the buffers, with no links, pixels or builders. Storing takes 50 to 100 ms. In its fault, two front-ends choose builders for 1 s, during a stall of 3 s of the control nodes. The buffers last 2 s. Each figure is the worst or the sum of 50 seeds of 8 s.
 
 | Triggers | Slowest (s): wait; the others | Attempts a second: singles; trim | Stored but lost: refuse; trim |
 |---|---|---|---|

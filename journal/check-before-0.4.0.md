@@ -20,7 +20,7 @@ Two models that had written none of the code recorded what clients sent and got 
 
 | Commit | Trains | Device commands | Faults | Broke |
 |---|---|---|---|---|
-| 76e1501 | About 16,000 | About 14,800 | About 440 | Trigger times and device values [between two pauses](bugs/verdicts-before-a-pauses-end.md), which is fixed. A run's state went back from `draining` |
+| 76e1501 | About 16,000 | About 14,800 | About 440 | Trigger times and device values [between two pauses](bugs/train-ids/verdicts-before-a-pauses-end.md), which is fixed. A run's state went back from `draining` |
 | 9354b7e | 9,798 | 12,541 | 324 | The same times after a gap in the IDs and a pause, in a control outage. A `run stop` during the false `draining` was ignored. Both are open, and no fix was tried |
 
 Neither lost a saved train or found a wrong pixel. Not traced: trigger times up to 70 ms off, two device values up to 21 ms old, one reason of "overload" after the whole hall was killed, and one refused edit.
@@ -43,4 +43,4 @@ With `--machines`, 64 of seeds 1 to 100,000 fail at cb2b4cf. None removes a save
 Its storage-0 was killed 10 s before its last trigger, for 19 s, and storage-2's disk was slowed for the 19 s from 6 s after that. The `hall` profile was running beside it.
 The benchmark deletes such a run and keeps no logs, so the cause is not known. Its record fits [slow repair beside a run](yielding.md).
 
-In the same benchmark before 0.3.1, three runs had lost or partial trains while other programs used up the memory, and one `fetch` found [no readable copy](bugs/out-of-reach.md).
+In the same benchmark before 0.3.1, three runs had lost or partial trains while other programs used up the memory, and one `fetch` found [no readable copy](bugs/catalog/out-of-reach.md).

@@ -53,7 +53,7 @@ The checker noticed all its falsifications at 10 Hz. At 2 kHz it noticed the fir
 ## Earlier cases and new seeds, on the last source
 
 Of 243 scripts that showed bugs of 0.3.1 and 0.4.0, 219 pass as they are, and 14 once the keys that are now required are stated. Their controls were not run.
-Two fail: that of known issue 3.50, and [one of overloaded disks](bugs/overloaded-disks-now-and-then.md). Eight reach no verdict: three need other software, one never meets its starting state, and in four the hall refuses a step or calls it unsafe.
+Two fail: that of known issue 3.50, and [one of overloaded disks](bugs/builders/overloaded-disks-now-and-then.md). Eight reach no verdict: three need other software, one never meets its starting state, and in four the hall refuses a step or calls it unsafe.
 
 Seeds from 1,000,000 were played, about a third each of any story, `--machines` and `--triggers`. Of 47,500, none lost a saved train or mixed triggers, and four failed.
 1009525 is known issue 2.128, and `--machines` 1014431 is in 3.45. Both fail on 588b6861 too. `--triggers` 1002125 and 1004053 keep sound frames apart with a trusted counter, like 2.111 and 2.125. Both pass on 588b6861, with a story that may differ.

@@ -68,7 +68,7 @@ Commands that were following the run exited with 1.
 | 5 | `reload` succeeds with no copy. A repeated `run delete` says "has been deleted" of a deletion that can still be forgotten | As 2 | Open. The roster comes back from the file |
 | 6 | A hall of 0.4.0 with two drained nodes switched off waits for them at its first start | Upgrade | Needs an upgrade step |
 | 7 | With two of 12 nodes dead, repair began only after `patience_s` | The first case | Already fixed by ca23f607 |
-| 8 | At 2 kHz, a run's last verdicts came 20 to 40 s after the hall was back, in 2 of 9 crashes. 0.4.0 did so in 1 of 3 | Crashes of the whole hall | [A cause is fixed](bugs/salvage-limits.md) |
+| 8 | At 2 kHz, a run's last verdicts came 20 to 40 s after the hall was back, in 2 of 9 crashes. 0.4.0 did so in 1 of 3 | Crashes of the whole hall | [A cause is fixed](bugs/salvage/salvage-limits.md) |
 
 Three suspicions were wrong. A change of etcd's leader needs no new epoch, so it costs nothing while more than `f` nodes are dead. A start that reaches running storage nodes only through their peers is still copied. And old control disks do not bring back an old roster's quorum.
 

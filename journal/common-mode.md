@@ -9,7 +9,7 @@ mode still removed.
 
 ## Estimators
 
-`alternatives/common_mode_estimators.py` runs each on 600 chips: 66 ADU a photon, a noise of 9.5 ADU, offsets from 32 dark
+`alternatives/processing/common_mode_estimators.py` runs each on 600 chips: 66 ADU a photon, a noise of 9.5 ADU, offsets from 32 dark
 trains, and gains that vary by 5% and are not corrected.
 
 | Name | Estimate |
@@ -66,7 +66,7 @@ shift up is not light, while a shift down still shows. No estimator that sees on
 Fitting the whole histogram would move that limit only a little. Even light of λ photons looks like uneven light (a negative binomial) of λ - 1 on a chip that is shifted by one.
 Over 4,096 pixels, the Bhattacharyya coefficient of the two is 0.04 at λ = 7, 0.53 at 10 and 0.95 at 20, where 1 means that they are the same.
 
-`alternatives/common_mode_shot_noise.py` tries two such fits after `peaks`. A shift changes the mean count and not its variance. So *Poisson* subtracts the mean less the variance, in whole photons.
+`alternatives/processing/common_mode_shot_noise.py` tries two such fits after `peaks`. A shift changes the mean count and not its variance. So *Poisson* subtracts the mean less the variance, in whole photons.
 *Bound* does that only where the difference is surely positive, which no pattern of light explains. A cell is the percentage of 400 chips that end over half a photon off, with `peaks`, Poisson and bound:
 
 | Light | Common mode, σ in ADU | 5 photons a pixel | 7 | 10 | 20 |

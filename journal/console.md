@@ -19,7 +19,7 @@ The child won. The code that kept NATS running now keeps both. It follows the ha
 
 The usual design keeps the newest message for each viewer and writes it whenever the socket has
 room. That bounds the server's memory, but the socket's own buffers are a queue too.
-`alternatives/pushed_viewer.py` freezes a viewer for 10 s, with 16 modules of 512 x 128 on loopback:
+`alternatives/clients/pushed_viewer.py` freezes a viewer for 10 s, with 16 modules of 512 x 128 on loopback:
 
 | | Stale images after the thaw | The oldest |
 |---|---|---|

@@ -75,7 +75,7 @@ The two places that matter want opposite things ([roofline.md](roofline.md)):
 | Four senders, each paced at 24% with `SO_MAX_PACING_RATE` | Few drops, but the kernel's timer never catches up on lost time. It also needs the port's speed, which this trial was simply told |
 | **Two senders that share a TCP window of one queue** (`TCP_WINDOW_CLAMP`) | The old guarantee, that what is in flight fits the queue, but kept by the kernel as acknowledgements come. Grants then only hand out turns. Chosen |
 
-The losers are in [senders-and-pacing.patch](alternatives/senders-and-pacing.patch). `bench/incast --port builder-10g`, 20 bright
+The losers are in [senders-and-pacing.patch](alternatives/builders/senders-and-pacing.patch). `bench/incast --port builder-10g`, 20 bright
 trains of 738 MB, on three 8-core cloud machines. Those are too small for the rig, so compare the rows and not their level:
 
 | | Link used | Dropped | TCP timeouts |

@@ -2,7 +2,7 @@
 
 Release 0.4.0 inferred what a hall survives in eight places. Its test, `survives_any_group`, counted nodes when it was given one machine's, so it was true of a train that lay
 wholly on one machine, and every caller had to ask a second question. Of 64 seeds in 100,000 that failed with `--machines`, 57 were the checker and the hall disagreeing about the promise.
-This replaces the rule of [machines-as-they-are](bugs/machines-as-they-are.md) and [exposed-trains](exposed-trains.md).
+This replaces the rule of [machines-as-they-are](bugs/launch-and-security/machines-as-they-are.md) and [exposed-trains](exposed-trains.md).
 
 ## Choosing and judging are two functions
 

@@ -52,11 +52,11 @@ one instead of 16; that was not measured.
 
 ## To repeat it
 
-`alternatives/store-and-forward.patch` was measured at 715ab07, and `whole-copies.patch` at 51219bc.
+`alternatives/builders/store-and-forward.patch` was measured at 715ab07, and `whole-copies.patch` at 51219bc.
 For the namespaces, build with one of them, and run this as root:
 
 ```sh
-PYTHONPATH=python TRAINLINE=build/bin/trainline build/venv/bin/python journal/alternatives/capped_hall.py
+PYTHONPATH=python TRAINLINE=build/bin/trainline build/venv/bin/python journal/alternatives/builders/capped_hall.py
 ```
 
 For the simulator, check out ab7410f. Apply `delivery-measure.patch` and then one of the two, all as

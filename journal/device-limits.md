@@ -15,7 +15,7 @@ That is bounded, and not small: every node holds the catalog. Large values belon
 
 ## Integers beyond 2⁵³
 
-EXtra-data reads joined runs as the first one's type, so a type that depends on the values rounds them ([recorded-forms.md](bugs/recorded-forms.md)). Each remedy changes some script:
+EXtra-data reads joined runs as the first one's type, so a type that depends on the values rounds them ([recorded-forms.md](bugs/devices/recorded-forms.md)). Each remedy changes some script:
 
 | Remedy | Cost |
 |---|---|
@@ -32,13 +32,13 @@ Arrays of different lengths still make `union` fail, with an error. Padding all 
 Channel Access shows an unsigned field as the next wider type. For a record type that the gateway does not know, and with no limits, it now sends only what every type behind that form can hold.
 Refusing all negative values would have hit many floating-point fields, so it first reads the field as text: only those have a decimal point.
 
-The first state beyond an unlabelled `mbbo`'s table stays a limit. The record is the same as one that has this state, and [refusing it turned real states away](bugs/epics-other-values.md). The new key `limits` lets users say which they have.
+The first state beyond an unlabelled `mbbo`'s table stays a limit. The record is the same as one that has this state, and [refusing it turned real states away](bugs/epics/epics-other-values.md). The new key `limits` lets users say which they have.
 
-PVs still stay unknown while a write may lie in their old connection ([why](bugs/epics-slow-return.md)). That costs time, and gives no wrong answer.
+PVs still stay unknown while a write may lie in their old connection ([why](bugs/epics/epics-slow-return.md)). That costs time, and gives no wrong answer.
 
 ## A lock and a wrong clock
 
-A clock that is ahead at a restart looks like a long downtime. [Three remedies](bugs/lock-and-boot-clock.md) had been rejected, but there is a second clock in every command: its sender's.
+A clock that is ahead at a restart looks like a long downtime. [Three remedies](bugs/devices/lock-and-boot-clock.md) had been rejected, but there is a second clock in every command: its sender's.
 A lock now also stores its end by its holder's clock, and has ended only if both clocks say so. If client and server are ahead together, nothing can tell.
 
 ## A motor that waits for its stop

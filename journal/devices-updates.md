@@ -13,7 +13,7 @@ broker holds what a subscriber does not read.
 | A subject for each device, a message for each update | Not built. Earlier trials of NATS gave 421,000 messages a second, under the million needed, and two brokers double the messages |
 | One numbered broadcast for each server, filtered by the client | Not built. Each of 100 subscribers would decode all 100,000 updates twice. Nothing would limit what a broker holds for a frozen one |
 | **A stream for each subscriber: a cursor over the server's log, with a window** | Chosen. Filtering, repair and flow control are all the same cursor. It costs a scan of the log for each stream |
-| One broker at a time, moving on after a silence (`alternatives/devices_one_broker.patch`) | Saves about a quarter of the brokers' CPU (3.4 cores against 4.5). With that broker paused, updates took up to 545 ms and commands 224 ms; with two brokers, 7 to 23 ms and 2 to 11 ms |
+| One broker at a time, moving on after a silence (`alternatives/devices/devices_one_broker.patch`) | Saves about a quarter of the brokers' CPU (3.4 cores against 4.5). With that broker paused, updates took up to 545 ms and commands 224 ms; with two brokers, 7 to 23 ms and 2 to 11 ms |
 
 Holes are repaired by going back, not by holding later batches: each broker keeps order, so the slower one soon delivers the same
 batches in order, and a real hole needs both to lose one.
@@ -65,7 +65,7 @@ Tango sends each event at once, so at low rates its median delay is the better o
   watchdog, and raises Tango's queue limits from 1,000.
 - A command-line client joined its broker threads on exit, so a paused broker would have held it for a connect timeout. They are now
   left behind after 50 ms; `set` then took 82 ms with one broker paused.
-- A subscriber crashed in `pthread_mutex_lock` during a trial with no window (`alternatives/devices_no_window.patch`) at a million
+- A subscriber crashed in `pthread_mutex_lock` during a trial with no window (`alternatives/devices/devices_no_window.patch`) at a million
   updates a second on an overloaded machine, so that trial gave no figure. The likely cause is in nats.c 3.4.1: its reading thread uses
   a subscription without holding it, and a connection that its ping timer has closed says so before that thread has ended.
   Subscriptions are now destroyed only after the closed callback.

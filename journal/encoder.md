@@ -17,7 +17,7 @@ its header, which leaves 1.44 for the high one.
 
 Deflate cannot give both signs one bit, because the end of the block needs a code too. Codes of 1
 and 2 bits make 1.48 a pixel, and a ratio just under 2.3. They leave a quarter of the code unused,
-though, and short copies can have it. [sign_code_search.cpp](alternatives/sign_code_search.cpp)
+though, and short copies can have it. [sign_code_search.cpp](alternatives/processing/sign_code_search.cpp)
 tries every such code, with the shortest spelling of each group of signs:
 
 | Signs in a group | Earlier signs that a copy may use | Table entries | Bits a pixel |
@@ -130,7 +130,7 @@ A kernel of our own stays only if it is twice as fast as the library's.
 |---|---|---|---|
 | 16+3 parity of pieces in cache, in GB/s of frames | 53 to 71 | 177, with GFNI | Ours |
 | The same from memory, which is then the limit | 17 to 26 | 30 to 36 | |
-| CRC32C of a frame in cache, in GB/s | 54 | 84, by [hybrid_crc.cpp](alternatives/hybrid_crc.cpp), and tuned to one CPU | ISA-L's |
+| CRC32C of a frame in cache, in GB/s | 54 | 84, by [hybrid_crc.cpp](alternatives/processing/hybrid_crc.cpp), and tuned to one CPU | ISA-L's |
 
 ## The synthetic source
 

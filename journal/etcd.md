@@ -136,7 +136,7 @@ such starts, and each start waits for the fence, for its turn, or up to 10 s for
 that in turn. That is probably what was seen.
 
 The fence is now waited for once for each loss of the quorum: a disk that has been started since might as well have run on. The trial is in
-`alternatives/etcd-mixed-disks-trial.patch`. These are the same 40 seeds, once each, partly side by side, with etcd 3.4.23 and a load of 80 to 170:
+`alternatives/catalog/etcd-mixed-disks-trial.patch`. These are the same 40 seeds, once each, partly side by side, with etcd 3.4.23 and a load of 80 to 170:
 
 | The fence is waited for | Recoveries | Median | Over 10 s | Over 20 s | Slowest |
 |---|---|---|---|---|---|
@@ -162,7 +162,7 @@ founder. It now draws a new ticket. The last row of the table was measured befor
 ## Two ways to a quorum?
 
 If the catalog is a cache of what storage knows, a node could either join the others or found a new cluster, and never vote from its disk. That would
-remove the fence, the turns, the survivor and the generations, about a third of the driver by my estimate. `alternatives/etcd-two-ways.patch` does the first step.
+remove the fence, the turns, the survivor and the generations, about a third of the driver by my estimate. `alternatives/catalog/etcd-two-ways.patch` does the first step.
 
 It fails 11 of the driver's 27 tests, and `test_an_empty_control_node_does_not_outvote_the_one_that_knows`. The tests of power cuts pass, since verdicts can
 be made again from storage. Some of the 11 only look for the old ways. The others lose acknowledged entries, with no disk lost, and that matters because etcd holds more than a cache:

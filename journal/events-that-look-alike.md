@@ -5,7 +5,7 @@ In each row, two events give the same input, so no program can be right in both.
 | The two events | Why they cannot be told apart | Default, and its cost |
 |---|---|---|
 | A first value that a setter would take, and one that it would refuse | Only a running driver can refuse, and its constructor gives the hardware the value | Refuse what is further from zero than the last known value. A higher value, or another text, takes two writes |
-| An `mbbo` with raw values 1, 2, 4, and one with 1, 2, 4, 0 | Every field agrees | Refuse state 3. The second needs `limits`. This reverses [an earlier choice](bugs/epics-other-values.md) |
+| An `mbbo` with raw values 1, 2, 4, and one with 1, 2, 4, 0 | Every field agrees | Refuse state 3. The second needs `limits`. This reverses [an earlier choice](bugs/epics/epics-other-values.md) |
 | A port whose queue takes seconds, and a dead machine | Neither sends a packet within 2.5 s, and a dead machine's link must be down within 3 s | Drop the link and dial again |
 | A storage node that is cut off or very late, and one that is gone | Both are silent. A run must finish without a dead node, and a verdict never changes | The train is lost or partial. The ledger names the node, and its pieces stay |
 | A request that a failed control node never read, and one that it has passed on | Neither is answered | Stop repeating it at its deadline, and answer `unknown` |

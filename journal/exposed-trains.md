@@ -1,6 +1,6 @@
 # `status` promised a machine or a disk that saved trains depended on
 
-Models found these while they fixed [machines](bugs/machines-as-they-are.md) and [shared disks](shared-disks.md), and left them open. Another model took them up.
+Models found these while they fixed [machines](bugs/launch-and-security/machines-as-they-are.md) and [shared disks](shared-disks.md), and left them open. Another model took them up.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -4,7 +4,7 @@
 
 Up to 0.4.0 a struct was encoded as all its fields in order. A new field meant a new format mark, and a table of field counts for every
 struct of the format before. So fixes avoided new fields, and inferred facts instead: see
-[merge-reopens-trains](bugs/merge-reopens-trains.md) and [the map of times](triggers.md).
+[merge-reopens-trains](bugs/catalog/merge-reopens-trains.md) and [the map of times](triggers.md).
 
 Two things make this harder than it usually is:
 
@@ -14,7 +14,7 @@ Two things make this harder than it usually is:
 
 ## The encoding
 
-One verdict of 16 modules, in CPU time with GCC 12 at `-O2`, three rounds on a busy Zen 5 ([the program](alternatives/encodings.patch)):
+One verdict of 16 modules, in CPU time with GCC 12 at `-O2`, three rounds on a busy Zen 5 ([the program](alternatives/catalog/encodings.patch)):
 
 | Option | Bytes | Encode, ns | Decode, ns | |
 |---|---|---|---|---|
@@ -49,4 +49,4 @@ neighbours. By name, deleting a field stops the build until somebody has decided
 
 - `encode_ledger_of` wrote the bytes of a struct by hand, to avoid copying verdicts, and so missed the new first byte. The stored ledger is now a pair, which has none.
 - Raising `IndexSet::kCapacity` also changed which file names storage takes for its own. A test caught `module99-S00001.log`.
-- The simulator then failed with "parity does not rebuild its train", and the wider sets were suspected. The cause was [the compiler](bugs/clang-gfni-offset.md).
+- The simulator then failed with "parity does not rebuild its train", and the wider sets were suspected. The cause was [the compiler](bugs/checks/clang-gfni-offset.md).

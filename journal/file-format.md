@@ -12,7 +12,7 @@ moved by up to 2x between runs; CPU costs moved less.
 
 ## How to append
 
-`alternatives/append_methods.cpp`: one writer, fdatasync after each append, range of three runs.
+`alternatives/storage/append_methods.cpp`: one writer, fdatasync after each append, range of three runs.
 
 | Method | 18 MiB: ms an append | CPU-s/GB | 56 KiB: ms an append | CPU-s/GB |
 |---|---|---|---|---|

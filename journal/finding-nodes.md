@@ -6,7 +6,7 @@ twice. The fault tests pause nodes, kill them, and delete or swap their folders,
 
 ## Options
 
-`alternatives/finding_nodes.py` tries four ways. The times are for one look-up, from Python, on a
+`alternatives/clients/finding_nodes.py` tries four ways. The times are for one look-up, from Python, on a
 machine with about 380 processes.
 
 | Way | Paused | Folder deleted | Started with a relative path | Killed, not yet reaped | Time |

@@ -54,7 +54,7 @@ Its round leaves the disks room for about 7 s, records, and sometimes lets anoth
 
 With 1 to 3 modules on 5 to 20 nodes and no node's fault, none of about 2,400 seeds left a run unsealed. In 175 more, about half paused a module's node for 1 s
 every few seconds, and 7 of those were not sealed. Six of the seven had 5 or 6 nodes, where no room is kept for moves. But a node has only one file of a module in a range,
-so a module that returns to a node needs moves in any hall. Keeping that room in small halls too was not enough: one seed still failed ([the patch, with its script](alternatives/room-for-moves.patch)).
+so a module that returns to a node needs moves in any hall. Keeping that room in small halls too was not enough: one seed still failed ([the patch, with its script](alternatives/storage/room-for-moves.patch)).
 
 No fixed reserve can be enough, since the moves that are owed grow with the range. So near the end the coordinator now places the open range on trial, as the placer would, and ends the run
 once a node would get more pieces than it has room for. The reserve has to cover only the trains that have no verdict yet.

@@ -63,7 +63,7 @@ memory is slower by half or more: each input byte crossed the memory bus about 8
 | One timer for ticks and polls; etcd on one thread | An idle hall: 0.80 to 0.62 cores | Yes |
 | XXH3 for raw frames | 46 against 24 GB/s without AVX-512, where CRC32C was 11% of the profile; 66 against 50 with it | Yes |
 | A readout is staged in cache, and streamed to its slot | 1.78 against 1.81 and 1.98; the source fell from 0.31 to 0.23 | Yes |
-| The same for pieces ([patch](alternatives/streamed-pieces.patch)) | 1.88, 1.70 and 1.79 against 1.78 | No |
+| The same for pieces ([patch](alternatives/builders/streamed-pieces.patch)) | 1.88, 1.70 and 1.79 against 1.78 | No |
 | Parity while the pieces are in cache | 6 against 30 ms/GB in a microbenchmark. It needs all modules to advance in steps that fit the cache, which large grants rule out | Not built |
 
 Runs of the same program differed by 0.17, so single steps here are guided by profiles rather than

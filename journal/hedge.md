@@ -28,7 +28,7 @@ What is missing then is rebuilt. The simulator's checker rebuilds each train fro
 All figures are from the simulator at commit 4bbb061. None is from real machines.
 
     git checkout 4bbb061     # Keep a copy of journal/alternatives/ in ../alternatives first.
-    git apply ../alternatives/storage-grid.patch ../alternatives/hedge.patch
+    git apply ../alternatives/storage/storage-grid.patch ../alternatives/storage/hedge.patch
     # Build the target test_sim. Add ON_DEMAND=1 for the third design.
     HEDGE=3 python3 tests/sim/storage_grid.py build/bin/test_sim 8:0.17,8:0.31,18:0.31 none,noisy,link25
 

@@ -204,7 +204,7 @@ witness copy before rejoining would remove both limits, and was not built.
 
 **Overload of the builders' intake.** The overload test had been changed so that the builders' outgoing links were the limit. With the intake as the
 limit again, side by side at a load of 115, 0.1.0 saved 0.895 of capacity with 5 takeovers, and fb21b53 saved 0.845 with 124. The promise is 0.9.
-The patch is `alternatives/overload-intake.patch`, for fb21b53.
+The patch is `alternatives/builders/overload-intake.patch`, for fb21b53.
 
 Two unit tests had lost checks, which are back: order on the bulk connection, and the count of clipped pixels on every SIMD path.
 

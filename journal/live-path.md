@@ -13,7 +13,7 @@ differed between rows, so each has its own baseline.
 | An offset run's builder work | Without measuring | With | Added, in CPU-s per GB | Load |
 |---|---|---|---|---|
 | Plain loops, as first written | 34 | 246 | 1.15 | 87 |
-| The same with `-fno-trapping-math` (`alternatives/no-fused-kernel.patch`) | 48 | 71 | 0.12 | 74 |
+| The same with `-fno-trapping-math` (`alternatives/processing/no-fused-kernel.patch`) | 48 | 71 | 0.12 | 74 |
 | One fused pass in intrinsics (`glance.cpp`) | 38 | 43 | 0.025 | 27 |
 | The same, as the median of three | 33 | 42 | 0.044 | 57 |
 

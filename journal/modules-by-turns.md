@@ -12,7 +12,7 @@ All figures are from `simulate_full_hall`, with 768 trains in three ranges and a
 
 | Way | Sealing | Outcome |
 |---|---|---|
-| Another node for each train, as parity is dealt | Gathers the pieces into at most six files | Built: `alternatives/turns-by-train.patch` |
+| Another node for each train, as parity is dealt | Gathers the pieces into at most six files | Built: `alternatives/storage/turns-by-train.patch` |
 | The same | Leaves them, so that a module's files interleave | Not built. EXtra-data orders a source's data by file, so arrays would come out of order, as I read it. A module would also have a file on every node |
 | **Another node for each stint of about ten trains** | Leaves them, in files of consecutive trains | Kept |
 

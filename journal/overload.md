@@ -105,7 +105,7 @@ The guess that storage's grants wait in the builder's full port was wrong, as th
 shows. The loss is on the second hop: each storage node has six grants, a slow sender sits on one for a
 long time, and other senders are idle meanwhile, as Homa's notes predict. A larger window is safe only
 while the senders stay slow, and would overfill the port when they recover. Smaller grants for slow
-senders ([patch](alternatives/small-grants.patch)) with ten times the storage memory gave 76% with 24
+senders ([patch](alternatives/builders/small-grants.patch)) with ten times the storage memory gave 76% with 24
 builders, at several times the messages, and were not kept.
 
 The same thing makes [a few slow builders](slow-builders.md) cost more than their share. With five of 16 at a quarter of

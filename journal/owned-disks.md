@@ -45,5 +45,5 @@ A node notes which disks have none of its files. So after a power cut that takes
 
 ## What is left
 
-A loss before the move has ended needed a fourth rule: see `bugs/repair-waited-for-the-move.md`.
+A loss before the move has ended needed a fourth rule: see `bugs/storage/repair-waited-for-the-move.md`.
 `tests/disk_sim` runs the real decisions, but its own account of how `DiskArray` acts on them. The real steps are covered by `test_stored_disks.py`.

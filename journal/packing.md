@@ -35,7 +35,7 @@ a run that measures nothing. It was built only as this benchmark, and never into
 
 Without sockets, the light code costs 30 to 140 ms a GB more than none. With them it is cheaper, even on loopback. These are
 alternating runs of `bench/record --modules 4 --rows 512 --cols 128 --rate 5 --seconds 8 --builders 4 --storage 4`, with and
-without [no-packing.patch](alternatives/no-packing.patch), in CPU-s per GB:
+without [no-packing.patch](alternatives/processing/no-packing.patch), in CPU-s per GB:
 
 | | Front-ends | Builders | The whole hall |
 |---|---|---|---|
@@ -66,7 +66,7 @@ The dark offsets pack best, but a front-end had none, and a builder might lack t
 ## The code
 
 Blocks of 32 pixels, each with its own width. The first code stored each block as bit planes
-([bit_planes.cpp](alternatives/bit_planes.cpp)). With GFNI that is three instructions, and needs no sum across lanes to find the width.
+([bit_planes.cpp](alternatives/processing/bit_planes.cpp)). With GFNI that is three instructions, and needs no sum across lanes to find the width.
 But AVX2 has to transpose with shifts and masks, 18 operations each way. Plain fields of the same width are the same size.
 The kernels alone, in ms a GB, best of several runs:
 

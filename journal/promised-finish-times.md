@@ -98,8 +98,8 @@ The larger grants and streamed parity came between those commits too, and they c
 | 76 | Raw control off | 0; 1.8 s; 1.00 | 0; 1.2 s; 1.00 |
 | 77 | Raw control pause | 0; 1.6 s; 1.00 | 0; 1.2 s; 1.00 |
 
-To repeat it, see the head of [the sweep](alternatives/promised_finish_times_sweep.cpp). The old rules need
-[this patch](alternatives/old-dispatch-rules.patch).
+To repeat it, see the head of [the sweep](alternatives/builders/promised_finish_times_sweep.cpp). The old rules need
+[this patch](alternatives/builders/old-dispatch-rules.patch).
 
 ## With real processes
 
@@ -113,7 +113,7 @@ On one machine at a load of 40 to 100, in the `small` profile. One run each, unl
 | 150% of the front-ends' links; of storage's | | 94% to 96%; 94% to 96% |
 | 150% of the builders' incoming links, of 0.6 MB/s each | 89.5% | 90.5% and 91.3% |
 | 150% of the builders' *outgoing* links, of 0.9 MB/s each | | 87% to 89% before the last two steps below, and not run since. Claims and offers use some percent of so small a link, but I did not measure how much |
-| A start after 10 s on one core, at 1,000 trains a second and the hall's node counts ([script](alternatives/starved_hall.py)) | | Accepted after 1.6, 2.0 and 2.2 s |
+| A start after 10 s on one core, at 1,000 trains a second and the hall's node counts ([script](alternatives/catalog/starved_hall.py)) | | Accepted after 1.6, 2.0 and 2.2 s |
 
 Routing small trains in bunches alone took 1,000 one-image trains a second from 5.8 CPU-s per GB (0.1.0) to between 5.0 and 5.6. The builders'
 part fell from 2.6 to 1.9, and p50 rose from 0.11 to 0.28 s. Most of the rest was wake-ups in the front-ends and one write for each piece.

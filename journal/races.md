@@ -3,7 +3,7 @@
 ## The problem
 
 Release 0.2.0 left a train for 12 s with a stalled builder, offered another to six builders in turn, and on separate machines made 209 extra attempts
-for 420 trains with no fault. All three were reproduced in the simulator, by cases 78 to 95 of [the sweep](alternatives/promised_finish_times_sweep.cpp).
+for 420 trains with no fault. All three were reproduced in the simulator, by cases 78 to 95 of [the sweep](alternatives/builders/promised_finish_times_sweep.cpp).
 
 | Cause | Change |
 |---|---|
@@ -49,7 +49,7 @@ Single seeds, each against the step before.
 ## Insurance from spare bandwidth only
 
 Copies and races take front-end bandwidth from first attempts. The alternative admits only one at a time while the front-ends' links are full, which it
-knows by even the quickest trains entering 1.4 times as slowly as they used to ([patch](alternatives/spare-insurance.patch)). Ranges span three seeds.
+knows by even the quickest trains entering 1.4 times as slowly as they used to ([patch](alternatives/builders/spare-insurance.patch)). Ranges span three seeds.
 
 | Case | The front-ends' links have | Today's rule: trains not complete; attempts for each | From spare bandwidth only |
 |---|---|---|---|

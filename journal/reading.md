@@ -21,7 +21,7 @@ One module's train of noise with 1% lit pixels, in memory, best of 15, in GB of 
 | ISA-L | 0.45 to 0.56 |
 | Ours, one chunk at a time | 0.84 |
 | Six in turn (chosen) | 1.03 to 1.55 |
-| Look-ups of 2, 3 or 4 chunks interleaved by hand ([patch](alternatives/lanes-abreast.patch)) | 1.06 to 1.56 |
+| Look-ups of 2, 3 or 4 chunks interleaved by hand ([patch](alternatives/processing/lanes-abreast.patch)) | 1.06 to 1.56 |
 | The same, with all loads before all stores, 3 to 8 abreast | 0.97 to 1.57 |
 
 I guessed that latency was still the limit, and then that loads were waiting for stores' addresses. Both were wrong. The loop is

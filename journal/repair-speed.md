@@ -6,7 +6,7 @@ A refill beside a run used 15% to 19% of the bandwidth that the run left. The ai
 
 ## How it was measured
 
-All halls have 16 modules on 8 storage nodes. `alternatives/repair_speed_sweep.cpp` runs in the simulator. In *bursts*, only storage links are capped, as in `bench/scale`, so a train's pieces come at once and leave gaps.
+All halls have 16 modules on 8 storage nodes. `alternatives/storage/repair_speed_sweep.cpp` runs in the simulator. In *bursts*, only storage links are capped, as in `bench/scale`, so a train's pieces come at once and leave gaps.
 In *smooth*, builders' links are capped too, so pieces trickle in all the time. That is the more like a real hall.
 
 The real processes ran the refill of `bench/scale repair --shrink 128` with 12 builders, at a load average of 70 to 130. Each figure is one run of 10 s, so the p99s are rough.
@@ -38,7 +38,7 @@ A configured speed for the links would make that last row safe.
 
 ## Letting builders rebuild
 
-`alternatives/builders-rebuild.patch` gives each of 24 simulated builders the production `Rebuilder`. Its reads wait while the builder takes in a train. Speeds are in storage links, for two seeds.
+`alternatives/storage/builders-rebuild.patch` gives each of 24 simulated builders the production `Rebuilder`. Its reads wait while the builder takes in a train. Speeds are in storage links, for two seeds.
 
 | | Load | One train at a time | Now | Builders | p99 (s): no repair; now; builders |
 |---|---|---|---|---|---|

@@ -12,7 +12,7 @@ In the worst row below, storage moved as many bytes as the run has.
 
 | | Files on storage | Outcome |
 |---|---|---|
-| Gather, then seal | As the manual says | The old way: `alternatives/gather-before-sealing.patch` |
+| Gather, then seal | As the manual says | The old way: `alternatives/storage/gather-before-sealing.patch` |
 | Gather during the run, on many nodes | The same | Tried, as ranges of 32 trains in place of 256. The links that cause parking have no time to spare |
 | An HDF5 file wherever pieces lie | A module's files interleave | Not built. The manual says that they are in train order |
 | **Seal where they lie, and gather afterwards** | Not HDF5 at first, and then as the manual says | Kept |

@@ -423,7 +423,7 @@ One hall ran at a time. A step costs 30 s before its first trigger, and comparin
 **The peer is better than we had said.** The last comparison had it at 3.7 GB/s, on machines where plain TCP carried 7. Here it held 6.27 of 12.9. Both times that is half of plain TCP,
 because it sends raw frames, 2.5 times our packed ones, but no parity. So twice its rate needs nearly all that the network carries, on any set of machines.
 
-**Packing on separate machines** was the one trade-off not yet measured there. With [no packing](alternatives/no-packing.patch), on c4ecdc9, the hall lost 19 of 140 trains at 5.17 GB/s, at a CPU of 1.48.
+**Packing on separate machines** was the one trade-off not yet measured there. With [no packing](alternatives/processing/no-packing.patch), on c4ecdc9, the hall lost 19 of 140 trains at 5.17 GB/s, at a CPU of 1.48.
 With packing, in the run before, it lost none at 11.1 GB/s, at 1.23. That is one run each. Without packing we are no faster than the peer.
 
 **The slow node's cost is the time to notice it.** In five of the six runs with a slow link or disk, the slowest train lay in the run's second 3 s, at 2.5 to 3.1 s, and later windows were mostly

@@ -11,7 +11,7 @@ A driver's constructor gives the hardware its stored settings. Models that teste
 | 20 V is set while the control nodes have no majority, and the disk is lost | The copy's 500 V |
 
 The server stored what was *asked for*, and took that back afterwards, by how the write had ended. It needed four members for this, and three rounds of fixes
-([1](bugs/unreached-values.md), [2](bugs/unfinished-settings.md), [3](bugs/values-that-move-on.md)). After a crash there is no afterwards.
+([1](bugs/devices/unreached-values.md), [2](bugs/devices/unfinished-settings.md), [3](bugs/devices/values-that-move-on.md)). After a crash there is no afterwards.
 
 ## The design
 

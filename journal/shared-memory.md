@@ -19,7 +19,7 @@ Two were built into `drivers/net`, with tests, and run in a hall. All figures ar
 | Way | Copies | |
 |---|---|---|
 | Spliced TCP | 1 | As before |
-| [A ring of slots](alternatives/shared-ring.patch), 2 MiB for each link | 2 | A slot outlives its writer. It needs a queue for a full ring, wake-ups that pass that queue, and trimming |
+| [A ring of slots](alternatives/builders/shared-ring.patch), 2 MiB for each link | 2 | A slot outlives its writer. It needs a queue for a full ring, wake-ups that pass that queue, and trimming |
 | **Loans**: the receiver copies from the sender's own buffer, with `process_vm_readv` | 1 | One shared page for each link counts the loans that are returned |
 
 `bench_links --parts 8`, both ends together, in CPU-s for each GB carried. Three runs of 1 s:
@@ -42,7 +42,7 @@ CPU-s for each GB of input, without the control nodes:
 
 So loans save 0.3 to 0.4 for these frames, of which the two hops carry about 2 bytes for each byte of input. The ring saves nothing.
 
-[A small program](alternatives/local_transports.cpp) tried the other ways, into cold memory, in CPU-ms for each GB. Two runs with payloads of 512 KiB:
+[A small program](alternatives/builders/local_transports.cpp) tried the other ways, into cold memory, in CPU-ms for each GB. Two runs with payloads of 512 KiB:
 
 | Way | Steady | First pass |
 |---|---|---|

@@ -36,7 +36,7 @@ A pause of all front-ends marked healthy builders as slow. The rest then took se
 were marked too. Second attempts also made builders late, and so caused more second attempts, for as long as the run lasted.
 
 Each cell is trains that were not complete, for three seeds. In brackets are bytes pulled for each byte read out. Runs have
-250 to 900 trains; in the last four rows they have 400, but 600 for 675428b. The [sweep](alternatives/slow_builders_sweep.patch) has the knobs.
+250 to 900 trains; in the last four rows they have 400, but 600 for 675428b. The [sweep](alternatives/builders/slow_builders_sweep.patch) has the knobs.
 
 | Case | Before | 675428b | D | D and E | **D, E and F** |
 |---|---|---|---|---|---|

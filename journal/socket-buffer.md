@@ -71,4 +71,4 @@ But fresh shared pages cost 0.50 to 0.65 CPU-s/GB here, in three trials of 1 GiB
 `bench/udp` plays a file of frames through the emulator. Nine emulated modules had drifted 0.3 to 1.1 s apart. They had one absolute schedule already, but each fell behind it by its own lack of CPU.
 Now no module begins a train more than 2 ms of triggers ahead of the slowest, replayed frames are sent from where they lie, and the benchmark gives the senders cores of their own. It reports the rate at which they really sent.
 
-Its first run at 1,500 Hz found [a front-end that never caught up](bugs/overtaken-for-ever.md).
+Its first run at 1,500 Hz found [a front-end that never caught up](bugs/builders/overtaken-for-ever.md).

@@ -17,7 +17,7 @@ attempt than the stored one. That is why it is limited to 512 numbers, and why t
 A result that came later would need its own command, and a rule for ranges that are already sealed.
 
 **Starting the process.** A stage that crashes on every train is started ten times a second.
-`alternatives/spawn_cost.cpp` times a start and the next pass over 2 GiB of the parent's memory:
+`alternatives/clients/spawn_cost.cpp` times a start and the next pass over 2 GiB of the parent's memory:
 
 | | `fork` | `posix_spawn` |
 |---|---|---|

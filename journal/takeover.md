@@ -10,7 +10,7 @@ piece. A short delay mistakes a busy machine for a dead one. A long one spends t
 At 715ab07, on [67 separate machines](separate-machines.md) with capped links and the uneven input of
 [delivery.md](delivery.md). Each cell is one run, every train was complete, and no file was read back.
 
-For noise, each two-core machine ran `alternatives/cpu-noise.sh 32 SEED 36` with a seed of its own,
+For noise, each two-core machine ran `alternatives/builders/cpu-noise.sh 32 SEED 36` with a seed of its own,
 which it kept for every delay. So a machine had 32 busy processes for about a tenth of the time, and
 some front-end or storage node nearly always had. No node failed in those 300 trains. An extra attempt
 is one that a builder accepted beyond the first.
@@ -47,7 +47,7 @@ with one pause had 396 extra attempts while no front-end counted more than 31 ta
 
 ```sh
 PYTHONPATH=python TRAINLINE=build/bin/trainline build/venv/bin/python \
-  journal/alternatives/capped_hall.py --takeover 0.3 --spinners 32 --seconds 30 --faults
+  journal/alternatives/builders/capped_hall.py --takeover 0.3 --spinners 32 --seconds 30 --faults
 ```
 
 That also checks every pixel. At b41d440 it gave 35 extra attempts, 53 parkings and a p99 of 3.7 s

@@ -31,7 +31,7 @@ All figures are from a 32-core VM that other work kept at a load of 40 to 90, so
 
 `build/bin/bench_links --bytes N --seconds 1`, CPU-s per GB of both ends, median and range of three:
 
-| Payload | `sendmsg` ([patch](alternatives/copying-sends.patch)) | `vmsplice` and `splice` | `MSG_ZEROCOPY` ([patch](alternatives/msg-zerocopy.patch)) |
+| Payload | `sendmsg` ([patch](alternatives/builders/copying-sends.patch)) | `vmsplice` and `splice` | `MSG_ZEROCOPY` ([patch](alternatives/builders/msg-zerocopy.patch)) |
 |---|---|---|---|
 | 32 KiB | 0.86 (0.82-0.88) | 0.88 (0.77-0.94) | 0.99 (0.90-1.11) |
 | 256 KiB | 0.32 (0.27-0.38) | 0.30 (0.23-0.30) | 0.45 (0.33-0.52) |

@@ -82,7 +82,7 @@ Whichever message fixes the first train can be late, so more steps only move the
 | The coordinator replaces the run | A client may have been told its number |
 | The client, while it still waits, deletes the run if it has no verdict, and starts again | Each start waits for a front-end's word, and the missed run's verdicts must be held back. A stall that outlasts the client still costs trains |
 
-The third was built ([the patch](alternatives/undo-a-missed-start.patch)), and is not in the product. Its seven scripts passed 56 of 70 runs, at ten seeds each. A crash of all control nodes and a one-way cut cost no train under any seed.
+The third was built ([the patch](alternatives/catalog/undo-a-missed-start.patch)), and is not in the product. Its seven scripts passed 56 of 70 runs, at ten seeds each. A crash of all control nodes and a one-way cut cost no train under any seed.
 With a cut of both ways 4 seeds failed, and with a client that had left, 8. After a stall of the log, the checker twice found untrue reasons in the undone run. None of these has been diagnosed.
 
 ## Kept from before

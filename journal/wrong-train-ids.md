@@ -32,4 +32,4 @@ The first version believed a stretch of two or three wrong IDs that ended before
 After a start, jump or pause, trains wait for a ruling, for a quarter of `buffer_s` at most. A train that lacks a refuted module waits three fifths of `buffer_s` for it.
 
 Where only arrival times show a small offset, as with a plugin, a start is refused. A front-end's clock that is off by as much has the same effect there.
-[id-offsets-unwatched.md](bugs/id-offsets-unwatched.md) has the offsets that this fix missed.
+[id-offsets-unwatched.md](bugs/train-ids/id-offsets-unwatched.md) has the offsets that this fix missed.

@@ -1,0 +1,9 @@
+# A run that began before its tuning
+
+A test failed once in CI: it set 5,000 spots as the threshold, started a run, and saw a hit.
+
+A tuning holds half a second after `tune`, and a run can begin 0.1 s after `run start`. So the two commands in a row, as the manual gives them, dropped the first frames by the old thresholds. The manual allowed that, and the test could have waited. But nobody who types those commands means it, and the frames are gone for good.
+
+A run that keeps hits or spots now begins with the newest tuning, if that is due within a second. A tuning that was set `--from` a later train still begins in mid-run, and queued runs still follow each other with no gap.
+
+Letting `tune` hold at once between runs was the other choice. Builders would then measure the live view's next trains by a tuning that the catalog says is over.
