@@ -51,6 +51,18 @@ TEST_P(Retuning, AVerdictFromTheOldTuningIsRefusedAndItsTrainIsBuiltAgain) {
   EXPECT_TRUE(reads_back(run));
 }
 
+TEST_P(Retuning, ARunThatIsStartedJustAfterOneDropsNoFrameByTheOldTuning) {
+  Hall& hall = open();
+  const auto& dark = start({.trains = 5, .dark = true});
+  rest();
+  const TrainId from = dark.settings.beat.train_at(hall.world.wall() + 700ms);
+  hall.log.commit(encode_entry({1, {all_hits_from(from)}}));
+  const auto& run = start({.trains = 5, .keep = Keep::hits});
+  rest();
+  EXPECT_EQ(run.first, from);
+  EXPECT_EQ(run.tuning_at(run.first).revision, 1U);
+}
+
 TEST_P(Retuning, OneThatBeginsInsideAStoredBlockLeavesEachTrainItsResult) {
   Plan plan = small_hall();
   plan.config.hall.block_trains = 8;

@@ -81,7 +81,7 @@ def start(rig, tables=TABLES, wrappers=None, **changes):
 
 def python(script, *arguments):
     """A process that can import the package. Its output is a pipe."""
-    argv = [sys.executable, "-P", "-c", script, *arguments]
+    argv = [sys.executable, "-P", "-X", "faulthandler", "-c", script, *arguments]
     environment = os.environ | {"PYTHONPATH": str(BUILD / "python")}
     return subprocess.Popen(argv, stdout=subprocess.PIPE, text=True, env=environment)
 

@@ -4,6 +4,8 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/use_future.hpp>
 
+#include <mutex>
+
 #include "config/roster.h"
 #include "etcd/gateway.h"
 #include "etcd/relay.h"
@@ -36,6 +38,7 @@ class Registry::Members {
   explicit Members(Config config) : config_(std::move(config)) {}
 
   Json post(const std::string& call, Json request) {
+    const std::lock_guard lock(mutex_);
     if (!gateway_) {
       adopt_roster(config_);
       gateway_.emplace(context_, etcd_address(config_, control_node(turn_++ % count())),
@@ -60,6 +63,7 @@ class Registry::Members {
   // of `guards`, which are keys or ranges, has been written since the last answer before it was
   // sent.
   void change(Json guards, const Json& changes) {
+    const std::lock_guard lock(mutex_);
     for (unsigned tried = 0; tried < kMostTries; ++tried) {
       for (Json& guard : guards) {
         guard["target"] = "MOD";
@@ -72,9 +76,13 @@ class Registry::Members {
     throw std::runtime_error("another process keeps changing the copy of its settings");
   }
 
-  [[nodiscard]] unsigned count() const { return config_.hall.control; }
+  [[nodiscard]] unsigned count() {
+    const std::lock_guard lock(mutex_);
+    return config_.hall.control;
+  }
 
  private:
+  std::recursive_mutex mutex_;
   Config config_;
   boost::asio::io_context context_;
   std::optional<etcd::Gateway> gateway_;

@@ -13,7 +13,7 @@ namespace trainline::devices {
 
 // The claims of all servers, and the copies of their settings, in etcd. Every call is linearizable,
 // and gives a control node a second. A call that throws std::runtime_error may still take effect.
-// The next asks another control node.
+// The next asks another control node. Any thread may call it, and calls take turns.
 class Registry {
  public:
   struct Entry {

@@ -108,7 +108,7 @@ class SettingsCopy {
   const std::int64_t life_id_;  // Unlike its rounds, no takeover brings it back.
   Overtakers overtakers_{depots_, life_id_};
   const double share_;  // Of what all the hall's servers may send.
-  Registry registry_;   // For reconcile(), and then for the thread.
+  Registry registry_;
   std::size_t page_size_ = 1000;
   std::optional<bool> maybe_outdated_;    // By the copy as it was before this life wrote to it.
   std::atomic<std::int64_t> life_ = 0;    // Its first round.

@@ -40,7 +40,7 @@ class StopMark {
   std::string boot_id_;
   Instant born_;
   std::string name_in_registry_;
-  Registry registry_;  // For reconcile(), and then for `detour_`.
+  Registry registry_;
   Duration before_start_{};
   std::mutex mutex_;  // So that the stored time never falls.
   WriteThread detour_;

@@ -191,7 +191,7 @@ std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
   TrainId first = settings.beat.train_at(view_.hall_time() + lead) + settings.beat.step;
   const Run* ahead = start.may_queue ? catalog.triggering_at(view_.hall_time()) : nullptr;
   const bool is_queued = ahead != nullptr && ahead->last && *ahead->last + ahead->step() >= first;
-  if (is_queued) first = *ahead->last + ahead->step();
+  first = is_queued ? *ahead->last + ahead->step() : plan.first_in_tune(first);
   if (const auto misfit = plan.begin(first, view_.hall_time() + lead)) return heed(*misfit);
   std::optional<TrainId> last;
   if (start.trains) last = first + (*start.trains - 1) * settings.beat.step;

@@ -169,6 +169,18 @@ std::optional<Objection> RunPlan::object_to_ids(std::size_t part, TrainId first)
                   to_seconds(abs(apart)), apart > 0ns ? "later" : "earlier", main.detector_name)};
 }
 
+// Or a run that is started right after `tune` would drop its first frames by the old thresholds.
+TrainId RunPlan::first_in_tune(TrainId first) const {
+  constexpr Duration kImminent = 1s;  // The most notice that `tune` gives by itself.
+  const Beat& beat = settings_.front().beat;
+  const TrainId soon = beat.train_at(views_.main().hall_time() + kImminent) + beat.step;
+  for (const RunSettings& part : settings_) {
+    const TrainId from = catalog_.newest_tuning(part.shape.detector).from;
+    if (part.judges_frames() && from > first && from <= soon) first = beat.train_from(from);
+  }
+  return first;
+}
+
 std::optional<Objection> RunPlan::begin(TrainId& first, WallTime not_before) {
   if (auto objection = object_to_first_train(not_before)) return objection;
   const WallTime now = views_.main().hall_time();

@@ -21,6 +21,8 @@ class RunPlan {
 
   // The gravest that any detector has.
   [[nodiscard]] std::optional<Objection> objection() const;
+  // `first`, or a later train if a tuning that decides on frames is just about to begin.
+  [[nodiscard]] TrainId first_in_tune(TrainId first) const;
   // Gives all detectors one first train. By the main one's beat it would be `first`.
   std::optional<Objection> begin(TrainId& first, WallTime not_before);
 
