@@ -47,7 +47,7 @@ def make_parser(prog: str, description: str, faults: list[str]) -> argparse.Argu
     add("--storage", type=int, default=8, help="nodes")
     add("--control", type=int, default=3, help="nodes")
     add("--trains-per-file", type=int, default=256, help="of each module")
-    add("--survive", type=int, default=1, help="how many storage nodes may be lost")
+    add("--survive", type=int, default=1, help="storage nodes that may be lost; 0 stores no parity")
     add("--builder-memory-gb", type=float, default=16, help="the most that one builder reserves")
     add("--source", choices=["synthetic", "replay"], default="synthetic", help="of frames")
     add("--bright", action="store_true", help="synthetic frames that shrink only 1.27 to 1")
@@ -118,8 +118,11 @@ def _run(options: argparse.Namespace, folder: Path, measure: Measure) -> Figures
         replay_file=write_replay(folder, shape, _REPLAY_BLOCKS) if replay else None,
         hall_keys={
             "builder_memory_gb": options.builder_memory_gb,
-            "survive.any": options.survive,
-            "survive.of": "node",
+            **(
+                {"survive.any": options.survive, "survive.of": "node"}
+                if options.survive
+                else {"redundancy": False}
+            ),
             **{key: value for it in options.hall for key, value in it.items()},
         },
         bright=options.bright,
