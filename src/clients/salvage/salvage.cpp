@@ -132,7 +132,9 @@ class RunSalvage {
   }
 
   void describe_from_catalog() {
-    run_ = without_trains(*copies_.front()->find(found_.id));
+    const Run& listed = *copies_.front()->find(found_.id);
+    run_ = without_trains(listed);
+    run_.scan = listed.scan;
     for (const Catalog* copy : copies_) {
       known_.push_back(copy->find(found_.id));
       run_.last = std::max(*run_.last, known_.back()->newest_decided);
@@ -151,7 +153,8 @@ class RunSalvage {
     run_ = without_trains(described.run);
     if (!has_files_with_known_labels()) run_.settings.labels.edits = kUnknownLabels;
     report_.fetched.notes.push_back(fmt::format(
-        "No copy of the catalog has run {}, so its files lack its labels, geometry and results.",
+        "No copy of the catalog has run {}, so its files lack its labels, steps, geometry and "
+        "results.",
         run_number(run_.id)));
     if (!run_.settings.needs_constants()) return;
     Run dark{.id = run_.settings.dark_run, .settings = run_.settings, .first = run_.first};
