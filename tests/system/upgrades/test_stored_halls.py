@@ -15,7 +15,7 @@ from trainline_check.judge.pixels import judge_pixels
 from trainline_check.judge.run_file import read_index
 from trainline_check.rig.waiting import wait_for
 
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.3.1", "0.4.0", "0.5.0", "0.6.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.3.1", "0.4.0", "0.5.0", "0.6.0", "0.7.0"]
 
 
 @pytest.mark.parametrize("version", RELEASES)

@@ -1,22 +1,16 @@
 """This release opens the spots and the further sources that 0.5.0 stored."""
 
-import re
 import shutil
 
 import numpy as np
 from disks.test_salvage import datasets
 from science import fetch, result
 from sources.instrument import EVENTS, due, expect_in
+from stored_accounts import moved
 from stored_halls import ARCHIVES, RUN
 from stored_spots import FED, TRAINS, spec
 
 BLANK, HIT, AUDIT, CROWDED = 1, 2, 3, 6
-
-
-def moved(path):
-    """Up to 0.6.0, the notes on frames lay under INSTRUMENT."""
-    path, count = re.subn(r"(\w+-1)/KEEP/(\d+CH0):output", r"KEEP/\1/DET/\2:xtdf", path)
-    return path.replace("INSTRUMENT", "REDUCTION") if count else path
 
 
 def test_a_run_with_spots_and_sources_is_fetched_as_its_release_fetched_it(rig):

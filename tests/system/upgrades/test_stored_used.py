@@ -24,22 +24,22 @@ from trainline_check.rig.waiting import wait_for
 CUTS = [("data/storage-0", 3), ("b/storage-1/runs", 12), ("archive/r0004", 6)]
 
 
-def unpack_on_volatile_disks(rig, folder):
+def unpack_on_volatile_disks(rig, stored, folder, names):
     need_privileges()
     if not Path("/dev/loop-control").exists():
         pytest.skip("needs loop devices")
-    names = ["data", "archive", *DISKS]
     disks = [
         rig.stack.enter_context(closing(VolatileDisk(folder / name, rig.folder / name, 8 << 30)))
         for name in names
     ]
-    shutil.unpack_archive(ARCHIVES / "0.4.0-used.tar.xz", folder)
+    shutil.unpack_archive(ARCHIVES / f"{stored}.tar.xz", folder)
     subprocess.run(["sync", "--file-system", *names], cwd=folder, check=True)
     return disks
 
 
 def test_everything_opens_whole_after_power_cuts_during_the_upgrade(rig):
-    disks = unpack_on_volatile_disks(rig, folder := rig.folder / "hall")
+    folder = rig.folder / "hall"
+    disks = unpack_on_volatile_disks(rig, "0.4.0-used", folder, ["data", "archive", *DISKS])
     stops, spec = FileFaults(rig.folder), spec_in(folder)
     hall = rig.configure(spec, wrappers=dict.fromkeys(spec.nodes("storage"), stops.wrapper))
     assert len(users(hall)) == 9
