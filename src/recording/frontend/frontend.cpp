@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "catalog/tracks.h"
+#include "frontend/dispatch/overlaps.h"
 #include "frontend/pull_answer.h"
 #include "protocol/train_spans.h"
 
@@ -31,7 +32,7 @@ Frontend::Frontend(Host& host, const Config& config, Feed feed)
       recipes_(host, config, mirror_.catalog()),
       log_(host, config.detector.beat.step),
       buffer_(host, config, log_),
-      cutter_(host, mirror_.catalog(), buffer_,
+      cutter_(host, config, mirror_.catalog(), buffer_,
               {.why_absent = [this](TrainKey train) { return digitizer_.why_passed(train); },
                .made = [this](TrainKey block) { on_readout(block); }}),
       digitizer_(host, config.detector, config.recovery.patience, std::move(feed),
@@ -151,9 +152,15 @@ void Frontend::receive(unsigned builder, const Claim& claim) {
   if (claim.train.count > kMostBlockTrains) return;
   const LetGo let_go =
       claim.need <= Claim::Need::unheard ? cutter_.let_go_of(claim.train) : LetGo::none;
-  if (let_go == LetGo::all || mirror_.catalog().is_closed(claim.train)) {
+  const Precedence precedence =
+      precedence_among_overlaps(buffer_, config_, builder, claim, host_.now());
+  if (let_go == LetGo::all || precedence == Precedence::superseded ||
+      mirror_.catalog().is_closed(claim.train)) {
     if (claim.stage != Claim::Stage::stored) host_.send(builder_node(builder), Closed{claim.train});
     return;
+  }
+  if (precedence == Precedence::waits || let_go == LetGo::some) {
+    host_.send(builder_node(builder), Outbid{claim.train});
   }
   // Its other trains must stay free for other blocks.
   if (let_go == LetGo::some) return host_.send(builder_node(builder), Later{claim.train});

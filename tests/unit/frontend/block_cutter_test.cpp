@@ -69,6 +69,7 @@ class BlockCutting : public testing::Test, private Host {
     Config config;
     config.detector.shape = {.modules = 2, .frames = 1, .rows = 2, .cols = 8};
     config.detector.beat.period = 5ms;
+    config.hall.builders = 4;
     config.hall.block_trains = 8;
     return config;
   }
@@ -93,6 +94,7 @@ class BlockCutting : public testing::Test, private Host {
   FragmentBuffer buffer{*this, config_, log_};
   BlockCutter cutter{
       *this,
+      config_,
       catalog_,
       buffer,
       {.why_absent = [this](TrainKey train) -> std::optional<WhyGone> {

@@ -136,11 +136,24 @@ const BlockCutter::Standing* BlockCutter::find_uncut(TrainKey train) const {
   return found == uncut_.end() ? nullptr : &found->second;
 }
 
+// A hall has many builders because each is slow. If together they have twice what the beam needs, a
+// block takes half as long to enter one as its trains last, times their number. `buffer_s` must
+// leave time for several attempts of that length.
+std::uint64_t BlockCutter::longest_block(std::uint64_t cell) const {
+  const std::uint64_t for_builders = buffer_.slots() * ScheduleTimes::kMargin /
+                                     DetectorConfig::kAttemptsOfRoom /
+                                     std::max(config_.hall.builders, 1U);
+  const auto most = std::clamp<std::uint64_t>(
+      std::min<std::uint64_t>(buffer_.room() / kFewestBlocksInBuffer, for_builders), 1, cell);
+  const std::uint64_t parts = (cell + most - 1) / most;
+  return (cell + parts - 1) / parts;
+}
+
 BlockCutter::Limits BlockCutter::limits_of(TrainKey train) const {
   const Run* run = catalog_.find(train.run);
   if (run == nullptr || !run->settings.has_blocks()) return {train, train};
   const std::uint64_t cell = run->settings.block_trains;
-  const auto most = std::clamp<std::uint64_t>(buffer_.room() / kFewestBlocksInBuffer, 1, cell);
+  const std::uint64_t most = longest_block(cell);
   const std::uint64_t number = run->trains_before(train.train);
   std::uint64_t begin = number - number % cell % most;
   std::uint64_t end = std::min(begin + most, number - number % cell + cell);

@@ -61,8 +61,9 @@ class BlockCutter {
     WhyGone why_gone;
   };
 
-  BlockCutter(Host& host, const Catalog& catalog, FragmentBuffer& buffer, Hooks hooks)
-      : host_(host), catalog_(catalog), buffer_(buffer), hooks_(std::move(hooks)) {}
+  BlockCutter(Host& host, const Config& config, const Catalog& catalog, FragmentBuffer& buffer,
+              Hooks hooks)
+      : host_(host), config_(config), catalog_(catalog), buffer_(buffer), hooks_(std::move(hooks)) {}
 
   // A train has been read out, or has failed to be.
   void add(TrainKey train, EncodedTrain encoded, const Evidence& evidence, bool catching_up);
@@ -96,6 +97,7 @@ class BlockCutter {
   [[nodiscard]] bool has_no_blocks() const { return uncut_.empty() && buffer_.blocks().empty(); }
   void take(TrainKey train, Standing standing);
   [[nodiscard]] const Standing* find_uncut(TrainKey train) const;
+  [[nodiscard]] std::uint64_t longest_block(std::uint64_t cell) const;
   [[nodiscard]] Limits limits_of(TrainKey train) const;
   void cut_within(const Limits& limits);
   [[nodiscard]] bool has_passed_unasked(TrainKey train) const;
@@ -105,6 +107,7 @@ class BlockCutter {
   void undo_tentative_cuts(TrainKey block);
 
   Host& host_;
+  const Config& config_;
   const Catalog& catalog_;
   FragmentBuffer& buffer_;
   Hooks hooks_;
