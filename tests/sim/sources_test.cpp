@@ -188,6 +188,17 @@ TEST_P(Sources, ATrainThatCannotReachStorageIsWaitedFor) {
   EXPECT_EQ(track.tally.complete, 1U);
 }
 
+TEST_P(Sources, SuchATrainIsGivenUpThoughItsProgramKeepsLosingTouch) {
+  const auto& track = start_track(5);
+  until_trigger(track.last.value());
+  cut(hall, kProgram, all(Role::storage), Way::both);
+  ASSERT_EQ(hand_in(hall, kProgram, track.first), std::nullopt);
+  const auto lose_touch = [&] { return cut(hall, kProgram, all(Role::control), Way::in); };
+  relapse(lose_touch, 4s);
+  relapse(lose_touch, 4s);
+  EXPECT_TRUE(track.all_decided());
+}
+
 INSTANTIATE_TEST_SUITE_P(Sim, Sources, kScriptSeeds);
 
 // The detector has its own IDs.

@@ -332,6 +332,7 @@ Duration Supplier::on_tick() {
   timer_.on_tick();
   verdicts_.on_tick();
   if (!mirror_.synced() || !mirror_.in_contact()) out_of_touch_at_ = host_.now();
+  in_touch_for_ += host_.now() - std::max(std::exchange(ticked_, host_.now()), out_of_touch_at_);
   for (const TrainId train : next_to_visit(held_, held_visited_)) advance(train);
   for (const TrainId first : next_to_visit(blocks_, block_visited_)) advance_block(first);
   cut_blocks();

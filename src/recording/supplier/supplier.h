@@ -76,6 +76,7 @@ class Supplier : public Node {
     TrainId last{};
     Verdict verdict;
     Instant since;
+    Duration in_touch_before{};  // As `in_touch_for_` was then.
     std::shared_ptr<Delivery> delivery;  // While it is being stored.
     bool is_proposed = false;
   };
@@ -147,6 +148,8 @@ class Supplier : public Node {
   TrainId block_visited_{};
   TrainId dropped_visited_{};
   Instant out_of_touch_at_{};
+  Duration in_touch_for_{};  // With the control nodes, in all.
+  Instant ticked_ = host_.now();
   bool knows_the_time_ = false;
   bool is_ready_ = false;
 };

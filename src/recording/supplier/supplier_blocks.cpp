@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t kMostBlocksStoring = 256;
 // It is then still saved within half a second.
 constexpr Duration kLongestWaitForBlock = 300ms;
+constexpr Duration kLinksReturnWithin = 5s;  // After a cut, they come back one by one.
 
 }  // namespace
 
@@ -75,7 +76,7 @@ void Supplier::begin_block(const Run& track, TrainId first, std::uint32_t trains
   delivery->set_frames(verdict.frames);
   delivery->set_block(verdict.block);
   blocks_[first] = {verdict.train_key(track.id), track.last_of(verdict), verdict, host_.now(),
-                    delivery};
+                    in_touch_for_, delivery};
   storing_.insert(first);
   delivery->grow(0, piece, digest.crc, /*whole=*/true);
   delivery->close(ModuleSet::first(1));
@@ -105,10 +106,13 @@ void Supplier::advance_block(TrainId first) {
   block.is_proposed = true;
 }
 
-// A run must be able to end while storage takes nothing.
+// A run must be able to end while storage takes nothing. Time out of touch suspends the wait, and
+// does not begin it anew, so that it also ends while cuts recur.
 void Supplier::give_up_if_neglected(const Block& block) {
   const Duration patience = config_.recovery.patience;
-  if (storage_.neglected_for(block.since) < patience || host_.now() - out_of_touch_at_ < patience) {
+  if (storage_.neglected_for(block.since) < patience ||
+      in_touch_for_ - block.in_touch_before < patience ||
+      host_.now() - out_of_touch_at_ < std::min(patience, kLinksReturnWithin)) {
     return;
   }
   const Run& track = *catalog().find(block.key.run);
