@@ -126,7 +126,15 @@ void record_until_full(Hall& hall, Schedule& schedule, bool storm) {
   if (hall.await(ends_or_waits, kLimit) && !has_ended() && (fills || storm) && !waits_for_room()) {
     give_up(hall);
   }
-  if (!hall.await(has_ended, kLimit) && !waits_for_room()) {
+  // An order to give up leaves out the trains that the run had yet to take.
+  const auto ends_with_later_trains = [&] {
+    if (run.gives_up && run.last && !run.all_decided() && !run.gives_up_on(run.undecided) &&
+        asks_to_give_up(hall)) {
+      give_up(hall);
+    }
+    return has_ended();
+  };
+  if (!hall.await(ends_with_later_trains, kLimit) && !waits_for_room()) {
     world.fail("run {} does not end on full disks", raw(run.id));
   }
   if (!storm && !world.failed()) check_ending(hall, run, fills);
