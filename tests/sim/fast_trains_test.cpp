@@ -73,8 +73,8 @@ TEST_P(FastTrains, AreRebuiltThoughAHelperFailsMeanwhile) {
   ASSERT_LT(hall.disks[1].image().files.size(), files);
   suffer(GetParam() % 2 == 0 ? pause(hall, storage_node(0)) : crash(hall, storage_node(0)), 3s);
   rest();
-  until([&] { return hall.network.linked(*hall.machine(kClient).process, storage_node(0)); });
   hall.crash(storage_node(2));
+  until([&] { return hall.network.linked(*hall.machine(kClient).process, storage_node(0)); });
   EXPECT_TRUE(reads_back(run));
 }
 

@@ -233,6 +233,27 @@ TEST_P(Race, ABuilderCrashesWithTwentyHalfAssembledTrains) {
   EXPECT_EQ(run.tally.complete, 200U);
 }
 
+TEST_P(Race, ABuilderCrashesWithHalfAssembledBlocks) {
+  Plan plan = small_hall();
+  plan.config.hall.builders = 2;
+  plan.config.detector.beat.period = 5ms;
+  Hall& hall = open(plan);
+  std::set<TrainKey> begun;
+  hall.network.tap = [&](NodeId from, NodeId to, const Message& message) {
+    const auto* data = std::get_if<FragmentData>(&message);
+    if (data == nullptr || to != builder_node(0)) return true;
+    begun.insert(data->train);
+    return from != frontend_node(2);
+  };
+  const auto& run = start(200);
+  ASSERT_EQ(run.settings.block_trains, 8U);
+  const auto is_open = [&](TrainKey key) { return !run.has_verdict(key.train); };
+  until([&] { return std::ranges::count_if(begun, is_open) >= 3; });
+  hall.crash(builder_node(0));
+  rest();
+  EXPECT_EQ(run.tally.complete, 200U);
+}
+
 TEST_P(Race, BuildersMemoryAbsorbsATwentySecondStallOfAllStorage) {
   Hall& hall = open();
   const auto& run = start(250);

@@ -27,11 +27,12 @@ class Salvaged : public Script {
     return crash_before_parity(plan, kTrains);
   }
 
-  const trainline::Run& crash_with_backlog() {
+  const trainline::Run& crash_with_backlog(unsigned block_trains) {
     Plan plan = small_hall();
     plan.config.detector.beat.period = 500us;
     plan.config.hall.trains_per_file = 256;
-    plan.travels_singly = true;  // So that each train needs salvaging by itself.
+    plan.config.hall.block_trains = block_trains;
+    plan.travels_singly = block_trains == 1;
     return crash_before_parity(plan, kBacklog);
   }
 
@@ -55,8 +56,10 @@ class Salvaged : public Script {
     std::set<std::pair<TrainId, Part>> found;
     for (const Disk& disk : hall->disks) {
       for (const auto& [name, file] : disk.image().files) {
-        for (const PieceKey& key : file.records | std::views::keys) {
-          found.emplace(key.train, key.part);
+        for (const auto& [key, record] : file.records) {
+          for (unsigned offset = 0; offset < std::max(record.piece.info.block.count, 1U); ++offset) {
+            found.emplace(key.train + offset, key.part);
+          }
         }
       }
     }
@@ -261,34 +264,52 @@ TEST_P(Salvaged, NoFrontEndIsBlamedForAModuleOnANodeThatStaysAway) {
   EXPECT_THAT(run.by_reason, testing::ElementsAre(testing::Key(Reason::hall_down)));
 }
 
-TEST_P(Salvaged, ABacklogIsWorkedOffAtTheSpeedOfStorage) {
-  const auto& run = crash_with_backlog();
-  start_all();
-  const WallTime back = world.wall();
-  until([&] { return run.all_decided(); });
-  EXPECT_EQ(run.tally.complete, kBacklog);
-  EXPECT_LT((world.wall() - back) / 1ms, 10'000);
+class SalvagedBacklog : public Salvaged {
+ protected:
+  void expect_speed_of_storage(const trainline::Run& run) {
+    start_all();
+    const WallTime back = world.wall();
+    until([&] { return run.all_decided(); });
+    EXPECT_EQ(run.tally.complete, kBacklog);
+    EXPECT_LT((world.wall() - back) / 1ms, 10'000);
+  }
+
+  void expect_no_loss_after_the_patience(const trainline::Run& run, Duration job) {
+    start_all();
+    std::vector<Fault> faults;
+    hall->network.tap = [&](NodeId /*from*/, NodeId /*to*/, const Message& message) {
+      while (std::holds_alternative<SalvageRequest>(message) && faults.size() < 3) {
+        faults.push_back(slow_disk(*hall, faults.size(), job));
+      }
+      return true;
+    };
+    hall->wait(patience + 15s);
+    hall->network.tap = nullptr;
+    EXPECT_FALSE(run.all_decided());
+    EXPECT_THAT(warnings(Role::control), testing::Not(HasSubstr("--give-up")));
+    for (const Fault& fault : faults) fault.heal();
+    until([&] { return run.all_decided(); });
+    EXPECT_EQ(run.tally.complete, kBacklog);
+  }
+};
+
+TEST_P(SalvagedBacklog, IsWorkedOffAtTheSpeedOfStorage) {
+  expect_speed_of_storage(crash_with_backlog(1));
 }
 
-TEST_P(Salvaged, ABacklogThatOutlastsThePatienceCostsNoTrain) {
-  const auto& run = crash_with_backlog();
-  start_all();
-  std::vector<Fault> faults;
-  hall->network.tap = [&](NodeId /*from*/, NodeId /*to*/, const Message& message) {
-    while (std::holds_alternative<SalvageRequest>(message) && faults.size() < 3) {
-      faults.push_back(slow_disk(*hall, faults.size(), 200ms));
-    }
-    return true;
-  };
-  hall->wait(patience + 15s);
-  hall->network.tap = nullptr;
-  EXPECT_FALSE(run.all_decided());
-  EXPECT_THAT(warnings(Role::control), testing::Not(HasSubstr("--give-up")));
-  for (const Fault& fault : faults) fault.heal();
-  until([&] { return run.all_decided(); });
-  EXPECT_EQ(run.tally.complete, kBacklog);
+TEST_P(SalvagedBacklog, OfBlocksIsWorkedOffAtTheSpeedOfStorage) {
+  expect_speed_of_storage(crash_with_backlog(64));
 }
 
+TEST_P(SalvagedBacklog, ThatOutlastsThePatienceCostsNoTrain) {
+  expect_no_loss_after_the_patience(crash_with_backlog(1), 200ms);
+}
+
+TEST_P(SalvagedBacklog, OfBlocksThatOutlastsThePatienceCostsNoTrain) {
+  expect_no_loss_after_the_patience(crash_with_backlog(4), 800ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, SalvagedBacklog, kScriptSeeds);
 INSTANTIATE_TEST_SUITE_P(Sim, Salvaged, kScriptSeeds);
 
 }  // namespace
