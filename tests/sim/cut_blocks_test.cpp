@@ -151,7 +151,8 @@ TEST_P(CutBlocks, ManySlowBuildersGetShortOnes) {
   plan.config.hall.block_trains = 8;
   Hall& hall = open(std::move(plan));
   for (const NodeId node : all(Role::builder)) {
-    hall.machine(node).byte_time = Duration(300ms) / (2 * max_piece_bytes(hall.config.detector.shape));
+    hall.machine(node).byte_time =
+        Duration(300ms) / (2 * max_piece_bytes(hall.config.detector.shape));
   }
   run = &start(500);
   until([&] { return run->all_decided(); });

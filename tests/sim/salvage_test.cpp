@@ -57,7 +57,8 @@ class Salvaged : public Script {
     for (const Disk& disk : hall->disks) {
       for (const auto& [name, file] : disk.image().files) {
         for (const auto& [key, record] : file.records) {
-          for (unsigned offset = 0; offset < std::max(record.piece.info.block.count, 1U); ++offset) {
+          for (unsigned offset = 0; offset < std::max(record.piece.info.block.count, 1U);
+               ++offset) {
             found.emplace(key.train + offset, key.part);
           }
         }

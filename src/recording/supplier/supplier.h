@@ -76,7 +76,7 @@ class Supplier : public Node {
     TrainId last{};
     Verdict verdict;
     Instant since;
-    Duration in_touch_before{};  // As `in_touch_for_` was then.
+    Duration in_touch_before{};          // As `in_touch_for_` was then.
     std::shared_ptr<Delivery> delivery;  // While it is being stored.
     bool is_proposed = false;
   };

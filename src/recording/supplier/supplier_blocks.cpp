@@ -75,8 +75,12 @@ void Supplier::begin_block(const Run& track, TrainId first, std::uint32_t trains
       verdict.key(track.range_of(first), {}), digest.size);
   delivery->set_frames(verdict.frames);
   delivery->set_block(verdict.block);
-  blocks_[first] = {verdict.train_key(track.id), track.last_of(verdict), verdict, host_.now(),
-                    in_touch_for_, delivery};
+  blocks_[first] = {verdict.train_key(track.id),
+                    track.last_of(verdict),
+                    verdict,
+                    host_.now(),
+                    in_touch_for_,
+                    delivery};
   storing_.insert(first);
   delivery->grow(0, piece, digest.crc, /*whole=*/true);
   delivery->close(ModuleSet::first(1));

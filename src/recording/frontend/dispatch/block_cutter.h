@@ -63,7 +63,11 @@ class BlockCutter {
 
   BlockCutter(Host& host, const Config& config, const Catalog& catalog, FragmentBuffer& buffer,
               Hooks hooks)
-      : host_(host), config_(config), catalog_(catalog), buffer_(buffer), hooks_(std::move(hooks)) {}
+      : host_(host),
+        config_(config),
+        catalog_(catalog),
+        buffer_(buffer),
+        hooks_(std::move(hooks)) {}
 
   // A train has been read out, or has failed to be.
   void add(TrainKey train, EncodedTrain encoded, const Evidence& evidence, bool catching_up);

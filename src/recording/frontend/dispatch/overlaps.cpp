@@ -21,7 +21,8 @@ bool goes_without(const Claim& claim, const Fragment* own) {
 
 // Between equals that each have frames which the other cannot get, the earlier one wins, since the
 // later one was begun by a front-end that had been away. Front-ends can disagree on which that is,
-// and a stored attempt may never get its verdict. So a wait ends well before the builder's patience.
+// and a stored attempt may never get its verdict. So a wait ends well before the builder's
+// patience.
 Precedence precedence_among_overlaps(const FragmentBuffer& buffer, const Config& config,
                                      unsigned builder, const Claim& claim, Instant now) {
   if (claim.train.count == 0 || claim.stage == Claim::Stage::stored) return Precedence::goes_ahead;
