@@ -61,7 +61,10 @@ void Catalog::apply(std::string_view entry, const Observer& observer) {
   if (!body) return apply_old(std::array{std::string(entry)});
   old_.reset();
   std::optional<LogEntry> decoded = from_fields<LogEntry>(*body);
-  if (!decoded) invariant_broken("the log holds only entries", std::source_location::current());
+  if (!decoded) {
+    invariant_broken("the catalog has no entry of a later release, and no damaged one",
+                     std::source_location::current());
+  }
   if (state_.index++ == 0) state_.identity = decoded->nonce | 1U;
   state_.history = state_.history * kHistoryMultiplier + decoded->nonce;
   if (!continues(decoded->basis) ||
