@@ -44,10 +44,10 @@ std::map<std::string, std::string> datasets_in(const fs::path& path) {
   return found;
 }
 
-TEST(LongRun, ItsTableIsTheSameWhenWrittenAPartAtATime) {
+void expect_the_same_table_in_parts(const RunSettings& settings) {
   const TempFolder temp;
   const trainline::Run run{
-      .id = RunId{1}, .settings = {.shape = kTiny}, .first = TrainId{102}, .last = TrainId{121}};
+      .id = RunId{1}, .settings = settings, .first = TrainId{102}, .last = TrainId{121}};
   const auto written = [&](std::size_t rows_at_once) {
     LedgerSpill ledger(rows_at_once);
     for (std::uint32_t train = 100; train < 124; train += 2) {
@@ -67,6 +67,15 @@ TEST(LongRun, ItsTableIsTheSameWhenWrittenAPartAtATime) {
   EXPECT_EQ(whole.at(std::string("INSTRUMENT/") + kResultsSource + "/stages/late/values").size(),
             20 * 120 * sizeof(float));
   for (const std::size_t rows : {1, 7, 10, 20}) EXPECT_EQ(written(rows), whole) << rows;
+}
+
+TEST(LongRun, ItsTableIsTheSameWhenWrittenAPartAtATime) {
+  for (const Keep keep : {Keep::all, Keep::hits, Keep::spots}) {
+    SCOPED_TRACE(static_cast<int>(keep));
+    RunSettings settings{.shape = kTiny};
+    settings.keep = keep;
+    expect_the_same_table_in_parts(settings);
+  }
 }
 
 TEST(LongRun, ItsTrainsAreFoundAsInAMap) {

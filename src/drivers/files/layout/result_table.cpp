@@ -59,7 +59,7 @@ void write_decisions(hid_t group, const Run& run, const LedgerRows& rows, Slab s
                    codes.push_back(raw(reason));
                  return codes;
                });
-  name_frame_reasons(group);
+  if (slab.first == 0) name_frame_reasons(group);
   if (run.settings.keep != Keep::spots) return;
   write_frames(group, "spots", run, rows, slab, std::uint16_t{UINT16_MAX},
                [](const LedgerRow& it) { return it.result->by_frame.spots; });
