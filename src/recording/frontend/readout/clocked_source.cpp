@@ -96,13 +96,15 @@ void ClockedSource::move_cursors(TrainId newest) {
   // If most modules must skip trains, each would miss others, and no train would be whole. So all
   // go on from the same train, once in each buffer's time.
   const TrainId common = newest - raw(newest) % kept;
+  // A readout that keeps up is behind by the group that it reads, and the one that it waits for.
+  const std::uint64_t usual_lag = 2 * (group_.trains() - 1) * step;
   // What passes while this process runs and its clock holds is lost to a readout that is too slow.
   const Duration lead = hall_time().time_since_epoch() - host_.now().time_since_epoch();
   const bool was_interrupted = lead - std::exchange(wall_lead_, lead) > detector_.beat.period;
   for (const Demand::Window& window : demand_->windows) {
     TrainId& next = next_[window.run];
     if (demand_->hall_overloaded && window.contains(next) &&
-        next < (shedding() ? common : oldest)) {
+        (shedding() ? next + usual_lag < common : next < oldest)) {
       shed_at_ = host_.now();
       shed_before_ = common;
     }
