@@ -15,6 +15,8 @@ namespace trainline {
 // - A frame's train follows from its header alone (sources/). Nothing here renumbers it.
 // - Two modules are in step only if that is proven: both remember a train that reached them
 //   together, the witness, and their clocks agree on the time since, too closely to hide a trigger.
+// - Over a pause in which the clocks could drift by a trigger, counters keep their witness only by
+//   arrivals that would show one.
 // - Once the clocks have disagreed, arrivals alone prove nothing. The clocks must agree again, or
 //   show the same pause before the same train.
 // - What builders have found before can only ask for a better witness, and say which of two camps

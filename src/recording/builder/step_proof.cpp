@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -10,8 +11,13 @@ namespace {
 
 constexpr double kWander = 0.01;  // Of `clock_tolerance`: how far a clock's rate may change.
 constexpr Duration kUsualJitter = 1ms;
+constexpr int kTriggersInPause = 4;
 
 Duration scaled(Duration time, double by) { return from_seconds(to_seconds(time) * by); }
+
+std::optional<Duration> lateness(WallTime own, WallTime other) {
+  return own == WallTime{} || other == WallTime{} ? std::nullopt : std::optional(own - other);
+}
 
 // One module's way from one train to a later one.
 struct Way {
@@ -32,6 +38,10 @@ struct Leg {
   [[nodiscard]] bool is_remembered() const { return own.end != nullptr && other.end != nullptr; }
   [[nodiscard]] bool is_even() const { return own.is_even && other.is_even; }
   [[nodiscard]] Duration error() const { return own.error + other.error; }
+  // How much later its end came to the first module.
+  [[nodiscard]] std::optional<Duration> later() const {
+    return is_remembered() ? lateness(own.end->arrived, other.end->arrived) : std::nullopt;
+  }
 };
 
 // Adds the IDs after `from` up to `to`, which lie between history[next] and the train before it.
@@ -112,17 +122,23 @@ class Walk {
       measure_rate(leg);
       has_settled_ = has_settled_ || is_settled(leg);
     }
-    for (const Leg& leg : legs) {
+    for (std::size_t at = 0; at < legs.size(); ++at) {
+      const Leg& leg = legs[at];
+      const Duration trigger = trigger_beside(legs, at);
+      const bool is_blind = have_clocks && is_blind_pause(leg, trigger);
       // A train at which they part may be a spurious trigger, however close to the right one.
-      const bool have_parted = (have_clocks && follow_clocks(leg) && !ends_in_jump(leg)) ||
-                               (!have_clocks && follow_arrivals(leg));
-      const bool is_same_pause = have_clocks && ends_same_pause(leg);
+      const bool have_parted = is_blind
+                                   ? !bridge(leg.later(), trigger)
+                                   : (have_clocks && follow_clocks(leg) && !ends_in_jump(leg)) ||
+                                         (!have_clocks && follow_arrivals(leg));
+      const bool is_same_pause = have_clocks && !(is_blind && have_parted) && ends_same_pause(leg);
       if ((is_same_pause || !(have_parted || is_refuted_)) && is_witness(leg, is_same_pause)) {
         proof_.has_witness = true;
         level();
       }
+      if (leg.later() && (is_settled(leg) || !has_settled_)) later_ = leg.later();
     }
-    compare_spans();
+    compare_spans(trigger_beside(legs, legs.size()));
     return proof_;
   }
 
@@ -156,6 +172,46 @@ class Walk {
       if (end != nullptr) pace = std::min(pace, end->pace);
     }
     return pace / detector_.triggers_in_train(std::max(own_.span, other_.span)) / 2;
+  }
+
+  // The mean time between its triggers.
+  [[nodiscard]] Duration spacing_in(const Leg& leg) const {
+    const double trains = static_cast<double>(leg.ids) / detector_.beat.step;
+    return scaled(leg.other.time, 1 / trains) /
+           detector_.triggers_in_train(std::max(own_.span, other_.span));
+  }
+
+  // What a module would lose by missing a trigger at either end of a leg.
+  [[nodiscard]] Duration trigger_beside(const std::vector<Leg>& legs, std::size_t at) const {
+    const bool has_before = at > 1;
+    const bool has_after = at + 1 < legs.size();
+    if (!has_before && !has_after) return 2 * margin_at({});
+    return std::min(has_before ? spacing_in(legs[at - 1]) : Duration::max(),
+                    has_after ? spacing_in(legs[at + 1]) : Duration::max());
+  }
+
+  // The clocks agree on this time, but would too if a counter had slipped in it.
+  [[nodiscard]] bool could_hide(Duration off, Duration error, Duration trigger) const {
+    return detector_.identified_by() == IdentifiedBy::frame_number && proof_.off_by == 0ns &&
+           abs(off) <= error && abs(off) + error >= trigger;
+  }
+
+  // Neither the clocks nor the tolerance of arrivals would show a slip in it.
+  [[nodiscard]] bool is_blind_pause(const Leg& leg, Duration trigger) const {
+    return !leg.is_even() && later_ && !arrivals_show_a_trigger(leg) && !begin_together(leg) &&
+           spacing_in(leg) > kTriggersInPause * trigger &&
+           could_hide(leg.own.time - scaled(leg.other.time, rate_),
+                      tolerance_for(leg.other.time) + leg.error(), trigger);
+  }
+
+  // A wide tolerance excuses arrivals that lie apart, but not that they move apart. So a witness
+  // outlasts such a pause only if they are as they were before it. False if they are not.
+  bool bridge(std::optional<Duration> later, Duration trigger) {
+    if (later && later_ && abs(*later - *later_) <= trigger / 2) return true;
+    if (later && later_) proof_.blame = *later - *later_;
+    proof_.has_witness = false;
+    doubted_from_ = {};
+    return false;
   }
 
   void level() {
@@ -212,11 +268,9 @@ class Walk {
   // With no clocks, a counter that has slipped shows only in trains that come a whole trigger
   // apart, although the later is not catching up. True if this is one.
   bool follow_arrivals(const Leg& leg) {
-    if (detector_.identified_by() != IdentifiedBy::frame_number || !leg.is_remembered() ||
-        leg.own.end->arrived == WallTime{} || leg.other.end->arrived == WallTime{}) {
-      return false;
-    }
-    const Duration later = leg.own.end->arrived - leg.other.end->arrived;
+    const std::optional<Duration> known = leg.later();
+    if (detector_.identified_by() != IdentifiedBy::frame_number || !known) return false;
+    const Duration later = *known;
     const Duration was_apart = std::exchange(apart_, abs(later));
     // It would have come with the next train of the earlier module.
     const Duration pace = (later > 0ns ? leg.other : leg.own).end->pace;
@@ -251,25 +305,31 @@ class Walk {
            abs(leg.own.pause - scaled(leg.other.pause, rate_)) <= tolerance_for(leg.other.pause);
   }
 
+  [[nodiscard]] bool begin_together(const Leg& leg) const {
+    return leg.is_remembered() && leg.own.end->train == own_.restarted_at &&
+           leg.own.end->train == other_.restarted_at;
+  }
+
   [[nodiscard]] bool is_witness(const Leg& leg, bool is_same_pause) const {
-    if (!leg.is_remembered()) return false;
-    const PastTrain& own = *leg.own.end;
-    const PastTrain& other = *leg.other.end;
-    if (own.arrived == WallTime{} || other.arrived == WallTime{}) return false;
-    const Duration apart = abs(own.arrived - other.arrived);
-    if (apart > detector_.arrival_tolerance.value_or(margin_at(leg))) return false;
+    const std::optional<Duration> later = leg.later();
+    if (!later || abs(*later) > detector_.arrival_tolerance.value_or(margin_at(leg))) return false;
     if (has_settled_ && !is_settled(leg)) return false;
-    const bool began_together = own.train == own_.restarted_at && own.train == other_.restarted_at;
-    const bool is_doubted = own.train >= doubted_from_ || proof_.off_by != 0ns;
-    return !is_doubted || is_same_pause || began_together ||
+    const bool is_doubted = leg.own.end->train >= doubted_from_ || proof_.off_by != 0ns;
+    return !is_doubted || is_same_pause || begin_together(leg) ||
            (is_settled(leg) && arrivals_show_a_trigger(leg));
   }
 
-  // A slip among a train's own frames.
-  void compare_spans() {
+  // A slip among a train's own frames, which may have a pause between them.
+  void compare_spans(Duration trigger) {
     if (!own_.span || !other_.span || proof_.off_by != 0ns) return;
     const Duration off = *own_.span - scaled(*other_.span, rate_);
-    if (abs(off) <= tolerance_for(*other_.span)) return;
+    const Duration error = tolerance_for(*other_.span);
+    const Duration pause = std::max<Duration>(
+        kTriggersInPause * trigger * detector_.shape.frames, detector_.beat.period);
+    if (std::min(*own_.span, *other_.span) > pause && could_hide(off, error, trigger)) {
+      bridge(lateness(own_.last_arrived, other_.last_arrived), trigger);
+    }
+    if (abs(off) <= error) return;
     const Duration usual = detector_.beat.period - detector_.beat.period / detector_.shape.frames;
     proof_.off_by = off;
     proof_.blame = abs(*own_.span - usual) - abs(*other_.span - usual);
@@ -283,6 +343,7 @@ class Walk {
   double drift_ = detector_.clock_tolerance;  // to within this.
   bool has_settled_ = false;
   Duration apart_{};  // The arrivals of the last train that both remember.
+  std::optional<Duration> later_;  // Likewise with their sign, and outside hold-ups.
   StepProof proof_;
   Duration error_{};         // Of its `off_by`.
   bool is_refuted_ = false;  // That counts from a witness.

@@ -220,6 +220,40 @@ TEST(SameTrigger, ASlipIsNotForgottenAfterManyPausesThoughArrivalsShowNothing) {
   EXPECT_EQ(expect_none_mixed(hall)[1], 2000);
 }
 
+// The clocks could drift by many triggers in the pause. Module 1's front-end is `behind` the hall.
+std::map<unsigned, unsigned> kept_over_a_long_pause(unsigned frames, unsigned resumed, bool misses,
+                                                    Duration behind) {
+  constexpr Duration kSpacing = 1250us;
+  PacketHall hall(3, frames, kSpacing * frames, with_timestamps);
+  if (behind != 0ns) hall.tolerate_arrivals(1500ms);
+  for (unsigned trigger = 0; trigger < 60 * frames; ++trigger) {
+    const Duration time = kSpacing * trigger + (trigger < resumed ? 0s : 50s);
+    for (std::uint16_t module = 0; module < 3; ++module) {
+      const bool slips = misses && module == 2;
+      if (slips && trigger == resumed) continue;
+      const unsigned frame = trigger + (slips && trigger > resumed ? 0 : 1);
+      hall.send(1s + time + (module == 1 ? behind : 0ns),
+                {.frame = frame, .time = stamp(time), .module = module}, {trigger});
+    }
+  }
+  return expect_none_mixed(hall);
+}
+
+TEST(SameTrigger, TheDriftOverALongPauseHidesNoMissedTriggerAndCostsNoSoundModule) {
+  for (const auto& [frames, resumed] : {std::pair(1U, 30U), {4, 120}, {4, 121}, {4, 123}}) {
+    for (const Duration behind : {0ms, 7ms}) {
+      for (const bool misses : {false, true}) {
+        SCOPED_TRACE(fmt::format("{} frames, resumed at {}, {} ms behind, misses {}", frames,
+                                 resumed, behind / 1ms, misses));
+        auto trains = kept_over_a_long_pause(frames, resumed, misses, behind);
+        EXPECT_EQ(trains[0], 60);
+        EXPECT_EQ(trains[1], 60);
+        EXPECT_EQ(trains[2], misses ? 30 : 60);
+      }
+    }
+  }
+}
+
 // By how many trains module 0 differs from the others in each.
 struct Lead {
   int id = 0;

@@ -61,6 +61,10 @@ StepRecord::Entry StepRecord::add(TrainId train, const Sighting& sighting,
     entry.evidence.span = sighting.span;
   }
   if (sighting.span > 0ns) entry.evidence.span = sighting.span;  // A clock may begin at 0.
+  if (sighting.span > detector_.beat.period) {
+    entry.evidence.last_arrived =
+        WallTime{(sighting.arrived + sighting.spread).time_since_epoch() + steady_to_hall};
+  }
   entry.evidence.is_time_doubtful =
       (!follow_beat(train, sighting.arrived) || sighting.held_up > 0ns) && !has_clock_;
   add_landmark(train, entry.triggered);

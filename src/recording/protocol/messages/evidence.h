@@ -42,6 +42,7 @@ struct Evidence {
       false;                // It was not the one that was due, and no train has borne it out.
   bool has_jumped = false;  // Its IDs have left the run's, and it has not been found in step since.
   std::vector<TrainId> forgotten;  // Only on its way: see protocol/block_evidence.h.
+  WallTime last_arrived{};         // Its last frame, if `span` is over a period.
 
   bool operator==(const Evidence&) const = default;
 };
