@@ -15,6 +15,10 @@ constexpr int kTriggersInPause = 4;
 
 Duration scaled(Duration time, double by) { return from_seconds(to_seconds(time) * by); }
 
+Duration jitter_at(Duration pace) {
+  return std::max(pace / 8, std::min(pace * 2 / 5, kUsualJitter));
+}
+
 std::optional<Duration> lateness(WallTime own, WallTime other) {
   return own == WallTime{} || other == WallTime{} ? std::nullopt : std::optional(own - other);
 }
@@ -273,16 +277,19 @@ class Walk {
     const Duration later = *known;
     const Duration was_apart = std::exchange(apart_, abs(later));
     // It would have come with the next train of the earlier module.
-    const Duration pace = (later > 0ns ? leg.other : leg.own).end->pace;
-    const Duration unsure = std::max(pace / 8, std::min(pace * 2 / 5, kUsualJitter));
-    const Duration nearly_a_trigger = pace - unsure;
+    const Duration to_next = (later > 0ns ? leg.other : leg.own).end->pace;
+    const Duration nearly_a_trigger = to_next - jitter_at(to_next);
     if (abs(later) <= std::max(nearly_a_trigger, detector_.arrival_tolerance.value_or(0ns))) {
       return false;
     }
-    const Duration gain = leg.other.end->pace - leg.own.end->pace;
+    // Slower triggers may be single shots, whose paces differ without any catching up.
+    const Duration period = detector_.beat.period;
+    const Duration pace = std::min(to_next, period);
+    const Duration gain =
+        std::min(leg.other.end->pace, period) - std::min(leg.own.end->pace, period);
     // Jitter must not excuse one that has just fallen a trigger behind.
     const bool is_fresh = abs(later) < 2 * pace && abs(later) >= was_apart;
-    if ((later > 0ns ? gain : -gain) > (is_fresh ? unsure : pace / 8)) return false;
+    if ((later > 0ns ? gain : -gain) > (is_fresh ? jitter_at(pace) : pace / 8)) return false;
     proof_.has_witness = false;
     proof_.blame = later;
     return true;

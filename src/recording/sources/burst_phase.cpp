@@ -16,7 +16,7 @@ using Frames = std::span<const BurstPhase::Frame>;
 constexpr std::size_t kCells = 16;
 constexpr std::size_t kEnoughTrains = 16;
 constexpr unsigned kEnoughAmongRushes = 6;
-constexpr unsigned kMostEvenness = 16;
+constexpr int kMostEvenness = 16;
 constexpr Duration kTimeToSetUp = 1s;  // After such a pause, frames may come in another way.
 
 Frames below(Frames frames, std::int64_t number) {
@@ -59,8 +59,8 @@ std::optional<BurstPhase::End> BurstPhase::find_end(Frames frames, std::int64_t 
       !is_rest(oldest.after, {}) && cells_in_order(frames) == frames.size() && frames.size() > 1;
   if (!end && may_go_on && !has_waited_enough(frames, oldest, now)) return std::nullopt;
   if (!end && oldest.is_whole && are_one_burst(oldest.frames)) end = End{start + length_};
-  if (std::max(oldest.before, oldest.inside) > kTimeToSetUp) evenness_ = 0;
-  if (!end && evenness_ > 0) end = End{start + length_};
+  if (std::max(oldest.before, oldest.inside) > kTimeToSetUp) has_paused_ = true;
+  if (!end && goes_on_evenly(frames, start, now)) end = End{start + length_};
   if (!end) end = end_by_arrivals(frames, start, now);
   if (!end) return std::nullopt;
 
@@ -93,11 +93,35 @@ void BurstPhase::follow_evenness(const Counted& train) {
   const auto odd = std::ranges::adjacent_find(
       train.frames,
       [&](const Frame& one, const Frame& next) { return is_odd(next.arrived - one.arrived); });
-  if (odd == train.frames.end() && !is_odd(train.before)) {
-    evenness_ = std::min(evenness_ + 1, kMostEvenness);
-  } else if (evenness_ > 0 && std::max(train.before, train.inside) >= least_rest()) {
+  const bool is_on_pace = odd == train.frames.end() && !is_odd(train.before);
+  if (is_on_pace || (evenness_ >= 0 && is_spaced(train))) {
+    evenness_ = std::clamp(evenness_ + 1, 1, kMostEvenness);
+    has_paused_ = train.inside > kTimeToSetUp;
+  } else if (evenness_ >= 0 && std::max(train.before, train.inside) >= least_rest()) {
     --evenness_;
   }
+}
+
+// No burst has a part in it, however slow or uneven the triggers are.
+bool BurstPhase::is_spaced(const Counted& train) const {
+  const Duration least = std::max(pace_ / length_ * 3 / 4, least_rest());
+  const auto are_close = [&](const Frame& one, const Frame& next) {
+    return next.arrived - one.arrived < least;
+  };
+  return train.is_whole && train.before >= least &&
+         std::ranges::adjacent_find(train.frames, are_close) == train.frames.end();
+}
+
+// After a pause the frames must show it again. If they were held up, later ones can.
+bool BurstPhase::goes_on_evenly(Frames frames, std::int64_t start, Instant now) const {
+  if (evenness_ > 0 && !has_paused_) return true;
+  if (evenness_ < 0 || is_astray_) return false;
+  const std::int64_t end = evenness_ > 0 ? frames.back().number + 1 : start + length_;
+  for (std::int64_t from = start; from + length_ <= end; from += length_) {
+    const Counted train = count_off(frames, from, now);
+    if (is_spaced(train) && train.after >= least_rest()) return true;
+  }
+  return false;
 }
 
 BurstPhase::Counted BurstPhase::count_off(Frames frames, std::int64_t start, Instant now) const {

@@ -13,6 +13,7 @@ namespace trainline {
 //
 // - Memory cells that follow each other are one burst's, and no burst has a cell twice.
 // - Frames that have been coming evenly have a trigger each, so the count is right by definition.
+//   That holds through slower triggers and pauses, for as long as no frames come close together.
 // - Otherwise the arrivals must rest after the train, or after a later one. A rest within a train
 //   may be a stall, so it shows nothing by itself.
 // - Rests that keep their place within the trains are bursts that have shifted, or stalls. Unless
@@ -71,13 +72,17 @@ class BurstPhase {
   [[nodiscard]] End end_of_shifted(std::span<const Frame> frames, const Counted& oldest,
                                    std::int64_t start) const;
   void follow_evenness(const Counted& train);
+  [[nodiscard]] bool is_spaced(const Counted& train) const;
+  [[nodiscard]] bool goes_on_evenly(std::span<const Frame> frames, std::int64_t start,
+                                    Instant now) const;
 
   const DetectorConfig& detector_;
   const std::int64_t length_;
   std::optional<std::uint8_t> first_cell_;  // Of the last sound train, if it named several.
   bool is_astray_ = false;
-  unsigned evenness_ =
-      0;        // By how many the latest trains of evenly spaced frames outnumber others.
+  // By how many the latest trains of evenly spaced frames outnumber others. -1 if they do not.
+  int evenness_ = 0;
+  bool has_paused_ = false;  // Since the last of those, for long enough to set the detector up.
   Frame last_;  // The frame before those that are asked about.
   Instant sound_arrived_{};
   Duration interval_ = detector_.beat.period;  // Between the last two sound trains.

@@ -42,7 +42,7 @@ void HoldUps::advance(Instant now) {
     if (was_rush && has_caught_up()) put_on_beat();
     release();
   }
-  lags_.advance(now);
+  lags_.advance(now, late_.empty() ? std::nullopt : std::optional(late_[0].sighting.arrived));
 }
 
 Duration HoldUps::slack() const { return std::max(detector_.beat.period / 2, kArrivalJitter); }

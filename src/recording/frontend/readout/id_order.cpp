@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::size_t kMostOvertaking = 3;  // A source may mix the frames of four trains.
 constexpr int kSteadyToPace = 64;
+constexpr unsigned kEnoughSlowStrides = 3;  // Two single shots can have the same by chance.
 
 }  // namespace
 
@@ -95,7 +96,7 @@ void IdOrder::follow(Held held, Instant now) {
   if (triggers_ != triggers) held.train.sighting.lost_before = triggers_ - 1;
   // That the clock shows time for a gap proves nothing: the IDs may have paused too.
   held.is_hasty =
-      is_due(train) && is_steady_ && against_stride(train) == std::strong_ordering::less;
+      is_due(train) && is_steady() && against_stride(train) == std::strong_ordering::less;
   if (is_due(train) && !held.is_hasty) {
     believe(std::move(held), true, now);
   } else {
@@ -104,7 +105,8 @@ void IdOrder::follow(Held held, Instant now) {
 }
 
 void IdOrder::believe(Held held, bool is_confirmed, Instant now) {
-  is_steady_ = against_stride(held.seen()) == std::strong_ordering::equal;
+  const bool keeps_stride = against_stride(held.seen()) == std::strong_ordering::equal;
+  strides_kept_ = keeps_stride ? strides_kept_ + 1 : 0;
   stride_ = stride_to(held.seen());
   // In a series of single shots, the clock says which ID is due.
   const bool is_shot = absences_.newest() && trains_between(newest_, held.seen()) > 1 &&
@@ -171,6 +173,10 @@ std::optional<std::strong_ordering> IdOrder::against_stride(const Seen& train) c
   if (!stride || !stride_) return std::nullopt;
   const Duration slack = std::max(*stride_ / kSteadyToPace, detector_.timestamp_tolerance);
   return abs(*stride - *stride_) <= slack ? std::strong_ordering::equal : *stride <=> *stride_;
+}
+
+bool IdOrder::is_steady() const {
+  return strides_kept_ >= (stride_ > detector_.beat.period * 3 / 2 ? kEnoughSlowStrides : 1);
 }
 
 // A wrong ID takes the place of the right one, so it counts as a trigger too.

@@ -61,6 +61,7 @@ class IdOrder {
   [[nodiscard]] std::uint64_t periods_by_arrivals(const Seen& earlier, const Seen& later) const;
   [[nodiscard]] bool can_follow(const Seen& earlier, const Seen& later, Duration slack = {}) const;
   [[nodiscard]] bool have_counted_on(const Seen& earlier, const Seen& later) const;
+  [[nodiscard]] bool is_steady() const;
   [[nodiscard]] bool is_due(const Seen& train) const;
   [[nodiscard]] std::optional<Duration> stride_to(const Seen& train) const;
   [[nodiscard]] std::optional<std::strong_ordering> against_stride(const Seen& train) const;
@@ -77,7 +78,7 @@ class IdOrder {
   std::deque<Held> early_;       // They may have overtaken another.
   std::optional<Held> doubted_;
   std::optional<Duration> stride_;  // That led to the newest train,
-  bool is_steady_ = false;          // and to the one before.
+  std::uint64_t strides_kept_ = 0;  // and to so many before it.
 };
 
 }  // namespace trainline

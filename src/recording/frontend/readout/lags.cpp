@@ -8,6 +8,7 @@ namespace {
 
 constexpr int kSteadyToPace = 16;
 constexpr Duration kUsualJitter = 1ms;
+constexpr Duration kLongestForSlowTrigger = 350ms;
 
 }  // namespace
 
@@ -33,15 +34,21 @@ void Lags::add(ReadTrain train, bool is_break, bool is_counted, Instant since) {
   }
 }
 
-void Lags::advance(Instant now) {
+void Lags::advance(Instant now, std::optional<Instant> next) {
   // Triggers that outrun the beat fill the buffer sooner.
   const std::size_t most = detector_.slots() * 2 / 5 + 1;
   while (!late_.empty() && (now - late_.front().since > patience() || late_.size() > most)) {
     release_oldest();
   }
-  if (last_ && now - last_->since > std::min(pace_.of_trains() * 7 / 8, detector_.buffer / 2)) {
-    release_last();
+  const Duration period = detector_.beat.period;
+  const Duration due_in = std::min(
+      {pace_.of_trains(), std::max(period, kLongestForSlowTrigger), detector_.buffer * 4 / 7});
+  if (!last_ || now - last_->since <= due_in * 7 / 8) return;
+  Sighting& last = last_->train.sighting;
+  if (pace_.of_triggers() == pace_.of_trains()) {
+    last.to_next = std::max(period, next ? std::min(due_in, *next - last.arrived) : due_in);
   }
+  release_last();
 }
 
 // If each frame has a trigger of its own, one may have been missed within the train.
@@ -167,7 +174,9 @@ void Lags::pass_on(ReadTrain train, Instant due, Instant since) {
         (next.arrived - next.made_up.value_or(0ns) - last.arrived + last.made_up.value_or(0ns)) /
         std::max<Duration::rep>(trains, 1);
     if (interval >= detector_.beat.period / kMostSpeedUp) {
-      last.to_next = interval / (pace_.of_trains() / pace_.of_triggers());
+      const Duration::rep triggers = pace_.of_trains() / pace_.of_triggers();
+      last.to_next =
+          triggers == 1 ? interval : std::min(interval / triggers, detector_.beat.period);
     }
   }
   release_last();

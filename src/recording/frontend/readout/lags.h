@@ -27,7 +27,8 @@ class Lags {
   // `is_counted`: it has no clock, and its ID is the one that the counter gives it after the train
   // before. The front-end has had it `since` then.
   void add(ReadTrain train, bool is_break, bool is_counted, Instant since);
-  void advance(Instant now);
+  // `next` is when the first train came that has yet to be added.
+  void advance(Instant now, std::optional<Instant> next);
 
  private:
   struct Late {

@@ -49,7 +49,8 @@ StepRecord::Entry StepRecord::add(TrainId train, const Sighting& sighting,
   if (stamp || !last_stamp_) {
     pace_.hear(sighting);
     const bool has_only_counter = detector_.trust_frame_counter && !has_clock_;
-    const Duration pace = std::min(pace_.of_triggers(), sighting.to_next.value_or(Duration::max()));
+    const Duration pace =
+        std::min(pace_.of_triggers(), sighting.to_next.value_or(detector_.beat.period));
     history_.add({train, stamp.value_or(0ns), has_clock_, sighting.arrived, entry.triggered,
                   steady_to_hall, sighting.lost_before.value_or(0), sighting.held_up > 0ns,
                   sighting.is_catching_up, sighting.made_up,

@@ -22,7 +22,7 @@ void TrainHistory::add(const Train& train) {
   Kept kept{{train.id, train.stamp, detector_.beat.period}, train.triggered, train.steady_to_hall};
   if (train.has_clock && !kept_.empty()) follow_clock(train, kept);
   follow_arrivals(train, kept);
-  if (train.pace) kept.past.pace = std::min(*train.pace, detector_.beat.period);
+  if (train.pace) kept.past.pace = *train.pace;
   if (train.is_catching_up) kept.past.is_settled = false;
   if (train.made_up) {
     kept.triggered = train.arrived - *train.made_up;
