@@ -277,16 +277,15 @@ class Walk {
     const Duration later = *known;
     const Duration was_apart = std::exchange(apart_, abs(later));
     // It would have come with the next train of the earlier module.
-    const Duration to_next = (later > 0ns ? leg.other : leg.own).end->pace;
-    const Duration nearly_a_trigger = to_next - jitter_at(to_next);
+    const PastTrain& earlier = *(later > 0ns ? leg.other : leg.own).end;
+    const Duration nearly_a_trigger = earlier.pace - jitter_at(earlier.pace);
     if (abs(later) <= std::max(nearly_a_trigger, detector_.arrival_tolerance.value_or(0ns))) {
       return false;
     }
-    // Slower triggers may be single shots, whose paces differ without any catching up.
-    const Duration period = detector_.beat.period;
-    const Duration pace = std::min(to_next, period);
-    const Duration gain =
-        std::min(leg.other.end->pace, period) - std::min(leg.own.end->pace, period);
+    // The paces of single shots differ without any catching up.
+    const Duration most = earlier.is_settled ? Duration::max() : detector_.beat.period;
+    const Duration pace = std::min(earlier.pace, most);
+    const Duration gain = std::min(leg.other.end->pace, most) - std::min(leg.own.end->pace, most);
     // Jitter must not excuse one that has just fallen a trigger behind.
     const bool is_fresh = abs(later) < 2 * pace && abs(later) >= was_apart;
     if ((later > 0ns ? gain : -gain) > (is_fresh ? jitter_at(pace) : pace / 8)) return false;

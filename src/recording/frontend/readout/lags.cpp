@@ -177,6 +177,8 @@ void Lags::pass_on(ReadTrain train, Instant due, Instant since) {
       const Duration::rep triggers = pace_.of_trains() / pace_.of_triggers();
       last.to_next =
           triggers == 1 ? interval : std::min(interval / triggers, detector_.beat.period);
+    } else if (!last.made_up) {
+      last.is_catching_up = true;  // It began a rush, though the pace was too unsure to show it.
     }
   }
   release_last();
