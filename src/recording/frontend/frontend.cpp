@@ -32,16 +32,16 @@ Frontend::Frontend(Host& host, const Config& config, Feed feed)
       log_(host, config.detector.beat.step),
       buffer_(host, config, log_),
       cutter_(host, mirror_.catalog(), buffer_,
-              {.why_absent = [this](TrainKey train) { return digitizer_.why_passed(train); },
+              {.why_absent = [this](TrainKey train) { return readout_.why_passed(train); },
                .made = [this](TrainKey block) { on_readout(block); }}),
-      digitizer_(host, config.detector, config.recovery.patience, std::move(feed),
-                 mirror_.catalog(), recipes_, buffer_, cutter_),
+      readout_(host, config.detector, config.recovery.patience, std::move(feed), mirror_.catalog(),
+               recipes_, buffer_, cutter_),
       dispatcher_(host, config, buffer_, log_) {}
 
 void Frontend::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (const auto* beat = std::get_if<ControlBeat>(&message);
       beat != nullptr && from.role == Role::control) {
-    digitizer_.on_beat(from.index, *beat);
+    readout_.on_beat(from.index, *beat);
   }
   if (mirror_.on_message(from, message, payload) || log_.on_message(from, message)) return;
   if (from.role == Role::storage) recipes_.on_message(from, message, payload);
@@ -57,14 +57,14 @@ void Frontend::on_message(NodeId from, const Message& message, const Bytes& payl
                         [&](const Decline& decline) { dispatcher_.on_decline(builder, decline); },
                         [&](const Abandon& abandon) {
                           // A train may be shed before any claim has told of the overload.
-                          if (abandon.is_shed) digitizer_.note_overload();
+                          if (abandon.is_shed) readout_.note_overload();
                           dispatcher_.on_abandon(builder, abandon);
                         },
                         [&](const Propose& propose) { relay(builder, propose); },
                         [&](const Closed& closed) { receive(builder, closed); },
                         [&](const Recount& recount) { recounter_.begin(recount.train); },
-                        [&](const Peek& peek) { digitizer_.on_peek(from, peek); },
-                        [&](const StepFinding& finding) { digitizer_.on_finding(finding); },
+                        [&](const Peek& peek) { readout_.on_peek(from, peek); },
+                        [&](const StepFinding& finding) { readout_.on_finding(finding); },
                         [](const auto& /*other*/) {}},
              message);
   host_.tick_within(until_tending());
@@ -79,7 +79,7 @@ void Frontend::on_link(NodeId peer, bool up) {
 }
 
 Duration Frontend::on_tick() {
-  const Duration until_trigger = digitizer_.advance();
+  const Duration until_trigger = readout_.advance();
   const Duration until_cut = cutter_.advance();
   mirror_.on_tick();
   if (std::exchange(owes_report_, false)) mirror_.send_report();
@@ -87,7 +87,7 @@ Duration Frontend::on_tick() {
   if (host_.now() - tended_ >= kTick / 2) {
     tended_ = host_.now();
     let_go_of_stored();
-    dispatcher_.on_tick(digitizer_.behind() || digitizer_.shedding(), mirror_.in_contact());
+    dispatcher_.on_tick(readout_.behind() || readout_.shedding(), mirror_.in_contact());
   }
   return std::min({mirror_.rest(), until_tending(), until_trigger, until_cut, recipes_.on_tick()});
 }
@@ -95,36 +95,36 @@ Duration Frontend::on_tick() {
 Duration Frontend::until_tending() const { return std::max(dispatcher_.rest(), kTick); }
 
 void Frontend::describe(nlohmann::json& status) {
-  std::vector<std::string> warnings = digitizer_.warnings();
+  std::vector<std::string> warnings = readout_.warnings();
   if (overloaded())
     warnings.emplace_back("it cannot keep up with the beam, so trains are being shed");
   const auto is_unclaimed = [this](TrainKey train) { return buffer_.overlapping(train).empty(); };
   std::size_t open_trains = buffer_.all().size() + cutter_.uncut() +
-                            std::ranges::count_if(digitizer_.on_their_way(), is_unclaimed);
+                            std::ranges::count_if(readout_.on_their_way(), is_unclaimed);
   for (const TrainKey block : buffer_.blocks()) open_trains += block.count - 1;
   status.update({{"ready", mirror_.is_ready()},
-                 {"stalled", digitizer_.stalled()},
+                 {"stalled", readout_.stalled()},
                  {"warnings", warnings},
                  {"slots", buffer_.room()},
                  {"free_slots", buffer_.free_slots()},
                  {"open_trains", open_trains},
-                 {"trains_read", digitizer_.trains_read()},
-                 {"packed_bytes", digitizer_.encoded_bytes()},
-                 {"unjudged_trains", digitizer_.unjudged_trains()},
+                 {"trains_read", readout_.trains_read()},
+                 {"packed_bytes", readout_.encoded_bytes()},
+                 {"unjudged_trains", readout_.unjudged_trains()},
                  {"dark_run", raw(recipes_.constants().newest_loaded())},
-                 {"bad_readouts", digitizer_.bad_readouts()},
+                 {"bad_readouts", readout_.bad_readouts()},
                  {"overflows", buffer_.overflows()},
                  {"takeovers", dispatcher_.takeovers()},
                  {"second_copies", dispatcher_.copies()},
                  {"sent_bytes", sent_bytes_},
-                 {"source_cpu_s", digitizer_.source_cpu_seconds()}});
+                 {"source_cpu_s", readout_.source_cpu_seconds()}});
   status["source_keeps"] = config_.detector.keeps_trains_in_restart();
   if (!mirror_.catalog().open_runs(config_.detector.shape.detector).empty())
     status["unsaved_s"] = to_seconds(unsaved_for());
-  for (const auto& [name, number] : digitizer_.source_figures().numbers) status[name] = number;
-  if (const SeriesIntake* series = digitizer_.series()) {
+  for (const auto& [name, number] : readout_.source_figures().numbers) status[name] = number;
+  if (const SeriesIntake* series = readout_.series()) {
     status["images_kept_out"] = series->images_kept_out();
-  } else if (const std::optional<Sending> sending = digitizer_.sending()) {
+  } else if (const std::optional<Sending> sending = readout_.sending()) {
     status["newest_train_id"] = raw(sending->newest.train);
     status["cells"] = sending->pattern.cells;
     status["high_gain"] = sending->mode.high_gain;
@@ -138,10 +138,10 @@ Duration Frontend::unsaved_for() {
   for (const auto& [block, fragment] : buffer_.present()) {
     oldest = std::min(oldest, fragment->since);
   }
-  const auto unbuffered = static_cast<Duration::rep>(digitizer_.on_their_way().size());
+  const auto unbuffered = static_cast<Duration::rep>(readout_.on_their_way().size());
   return host_.now() - oldest + buffer_.period() * unbuffered +
          (cutter_.uncut() != 0 ? BlockCutter::kLongestWait : 0ns) +
-         (digitizer_.has_backlog() ? config_.detector.buffer : 0ns);
+         (readout_.has_backlog() ? config_.detector.buffer : 0ns);
 }
 
 // While the verdict of a stored train waits for the control nodes, a late front-end may begin
@@ -157,8 +157,8 @@ void Frontend::receive(unsigned builder, const Claim& claim) {
   }
   // Its other trains must stay free for other blocks.
   if (let_go == LetGo::some) return host_.send(builder_node(builder), Later{claim.train});
-  if (claim.overloaded) digitizer_.note_overload();
-  digitizer_.on_claim(claim.train);
+  if (claim.overloaded) readout_.note_overload();
+  readout_.on_claim(claim.train);
   dispatcher_.on_claim(builder, claim, cutter_.follow(claim.train));
 }
 
@@ -199,7 +199,7 @@ void Frontend::receive(unsigned builder, const Pull& pull) {
       dispatcher_.answer(builder, pull.key, *fragment);
     } else {
       host_.send(builder_node(builder),
-                 Lack{pull.key, digitizer_.why_absent({pull.key.run, pull.key.train}).reason});
+                 Lack{pull.key, readout_.why_absent({pull.key.run, pull.key.train}).reason});
     }
     return;
   }
@@ -248,7 +248,7 @@ void Frontend::on_command(const Command& command) {
     if (decide->verdict.saved()) dispatcher_.on_saved(train, decide->verdict);
     cutter_.forget_closed(train);
     verdicts_.remove_closed(*decide);
-    digitizer_.on_verdict(decide->verdict);
+    readout_.on_verdict(decide->verdict);
   } else if (const auto* barrier = std::get_if<Barrier>(&command);
              barrier != nullptr && barrier->asks_frontends) {
     owes_report_ = true;
@@ -268,11 +268,11 @@ void Frontend::forget_closed(CatalogChange change) {
 }
 
 void Frontend::fill(Report& report) {
-  report.trains = digitizer_.unannounced();  // What it knows of single trains overrules this.
-  for (const auto& [train, fault] : digitizer_.absent_trains()) {
+  report.trains = readout_.unannounced();  // What it knows of single trains overrules this.
+  for (const auto& [train, fault] : readout_.absent_trains()) {
     add_train(report.trains, train, fault.reason);
     if (fault.lost_packets != 0) report.frontend.lost_packets[train] = fault.lost_packets;
-    report.frontend.details[train] = digitizer_.account_of(fault).detail;
+    report.frontend.details[train] = readout_.account_of(fault).detail;
   }
   const auto account_for = [&](TrainId first, TrainId last, const WhyGone& why) {
     report.trains.push_back({first, last, why.reason});
@@ -286,26 +286,26 @@ void Frontend::fill(Report& report) {
     account_for(first.train, stretch.last, stretch.value);
   }
   for (const auto& [first, last, why] : cutter_.accounts()) account_for(first, last, why);
-  for (const TrainKey train : digitizer_.on_their_way()) {
+  for (const TrainKey train : readout_.on_their_way()) {
     add_train(report.trains, train.train, Reason::none);
   }
   if (mirror_.in_contact()) verdicts_.report(report.trains);
   std::string previous;
   std::erase_if(report.frontend.details,
                 [&](const auto& it) { return std::exchange(previous, it.second) == it.second; });
-  report.frontend.complaint = digitizer_.complaint();
-  report.frontend.sending = digitizer_.sending();
-  report.frontend.progress = digitizer_.progress();
-  if (const SeriesIntake* series = digitizer_.series()) report.frontend.series = series->offer();
+  report.frontend.complaint = readout_.complaint();
+  report.frontend.sending = readout_.sending();
+  report.frontend.progress = readout_.progress();
+  if (const SeriesIntake* series = readout_.series()) report.frontend.series = series->offer();
   report.frontend.constants = recipes_.constants().newest_loaded();
   report.frontend.log_index = mirror_.catalog().index();
-  report.frontend.read_through = digitizer_.read_through();
+  report.frontend.read_through = readout_.read_through();
   report.overloaded = overloaded();
-  report.stalled = digitizer_.stalled();
+  report.stalled = readout_.stalled();
 }
 
 bool Frontend::overloaded() {
-  return digitizer_.shedding() ||
+  return readout_.shedding() ||
          (dispatcher_.pressed() && host_.now() - buffer_.last_overflow() < config_.detector.buffer);
 }
 

@@ -3,7 +3,7 @@
 #include "frontend/dispatch/block_cutter.h"
 #include "frontend/dispatch/dispatcher.h"
 #include "frontend/dispatch/fragment_buffer.h"
-#include "frontend/readout/digitizer.h"
+#include "frontend/readout/module_readout.h"
 #include "frontend/recounter.h"
 #include "protocol/mirror/catalog_mirror.h"
 #include "protocol/mirror/verdict_queue.h"
@@ -13,7 +13,7 @@ namespace trainline {
 // The node that reads out one module. It keeps each fragment until its train has a verdict, and
 // sends it to any builder that asks. So if one builder fails, another can build the same train.
 //
-//   source -> Digitizer -> EncodingQueue -> BlockCutter -> FragmentBuffer -> builders
+//   source -> ModuleReadout -> BlockCutter -> FragmentBuffer -> builders
 //
 // The Dispatcher decides which builder is offered each train. See docs/architecture/front-ends.md.
 class Frontend : public Node {
@@ -25,7 +25,7 @@ class Frontend : public Node {
   Duration on_tick() override;
   void on_roster() override { dispatcher_.set_builders(config_.hall.builders); }
   // A detector that sends series keeps the images that are not taken. No other does.
-  void set_draining(bool draining) override { digitizer_.set_taking_images(!draining); }
+  void set_draining(bool draining) override { readout_.set_taking_images(!draining); }
   void describe(nlohmann::json& status) override;
 
  private:
@@ -49,7 +49,7 @@ class Frontend : public Node {
   TrainLog log_;
   FragmentBuffer buffer_;
   BlockCutter cutter_;
-  Digitizer digitizer_;
+  ModuleReadout readout_;
   Dispatcher dispatcher_;
   Recounter recounter_{host_, recipes_, buffer_,
                        std::bind_front(&Dispatcher::on_change, &dispatcher_)};

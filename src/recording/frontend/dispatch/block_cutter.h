@@ -11,7 +11,7 @@
 
 namespace trainline {
 
-// Stands between the trains, as the digitizer has them, and the fragments, which are of blocks.
+// Stands between the trains, as the readout has them, and the fragments, which are of blocks.
 //
 // A train is *uncut* until a fragment takes it. That happens when a claim names a block with it, or
 // when this front-end cuts one: at the end of a cell, of the run or of a tuning, or when the oldest
