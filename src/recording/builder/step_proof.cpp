@@ -330,8 +330,8 @@ class Walk {
     if (!own_.span || !other_.span || proof_.off_by != 0ns) return;
     const Duration off = *own_.span - scaled(*other_.span, rate_);
     const Duration error = tolerance_for(*other_.span);
-    const Duration pause = std::max<Duration>(
-        kTriggersInPause * trigger * detector_.shape.frames, detector_.beat.period);
+    const Duration pause = std::max<Duration>(kTriggersInPause * trigger * detector_.shape.frames,
+                                              detector_.beat.period);
     if (std::min(*own_.span, *other_.span) > pause && could_hide(off, error, trigger)) {
       bridge(lateness(own_.last_arrived, other_.last_arrived), trigger);
     }
@@ -348,7 +348,7 @@ class Walk {
   double rate_ = 1;       // Of the first clock to the second,
   double drift_ = detector_.clock_tolerance;  // to within this.
   bool has_settled_ = false;
-  Duration apart_{};  // The arrivals of the last train that both remember.
+  Duration apart_{};               // The arrivals of the last train that both remember.
   std::optional<Duration> later_;  // Likewise with their sign, and outside hold-ups.
   StepProof proof_;
   Duration error_{};         // Of its `off_by`.

@@ -83,7 +83,7 @@ class BurstPhase {
   // By how many the latest trains of evenly spaced frames outnumber others. -1 if they do not.
   int evenness_ = 0;
   bool has_paused_ = false;  // Since the last of those, for long enough to set the detector up.
-  Frame last_;  // The frame before those that are asked about.
+  Frame last_;               // The frame before those that are asked about.
   Instant sound_arrived_{};
   Duration interval_ = detector_.beat.period;  // Between the last two sound trains.
   Duration pace_ = detector_.beat.period;      // The longer of two such, and at most a period.
