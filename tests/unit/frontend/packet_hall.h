@@ -42,6 +42,7 @@ class PacketHall {
 
   void send(Duration at, jungfrau::Header header, Tag tag) {
     events_.emplace(at, [=, this] {
+      arrived_[tag.trigger] = at;
       std::vector<std::byte>& datagram = datagrams_.emplace_back(jungfrau::kPacketBytes);
       std::memcpy(datagram.data(), &header, sizeof header);
       std::memcpy(datagram.data() + sizeof header, &tag, sizeof tag);
@@ -64,6 +65,8 @@ class PacketHall {
     }
     return stored_;
   }
+  // From a train's last packet until all modules had offered it.
+  [[nodiscard]] Duration longest_wait() const { return longest_wait_; }
 
  private:
   using ReadTrain = FrameIntake::ReadTrain;
@@ -140,6 +143,8 @@ class PacketHall {
         std::ranges::all_of(offers.evidence, is_new))
       return;
     decided_.insert(train);
+    const unsigned last = offers.frames.begin()->second.back().trigger;
+    longest_wait_ = std::max(longest_wait_, elapsed_ - arrived_.at(last));
     const StepCheck step = check_step(detector_, offers.evidence);
     for (const auto& [module, evidence] : offers.evidence) {
       const bool is_good = step.good.contains(module);
@@ -166,6 +171,8 @@ class PacketHall {
   std::deque<std::vector<std::byte>> datagrams_;
   std::vector<Stored> stored_;
   Duration elapsed_{};
+  std::map<unsigned, Duration> arrived_;  // By trigger.
+  Duration longest_wait_{};
   std::map<TrainId, Offers> offers_;
   std::set<TrainId> decided_;
   std::set<unsigned> broken_;
