@@ -282,8 +282,8 @@ class Walk {
     if (abs(later) <= std::max(nearly_a_trigger, detector_.arrival_tolerance.value_or(0ns))) {
       return false;
     }
-    // The paces of single shots differ without any catching up.
-    const Duration most = earlier.is_settled ? Duration::max() : detector_.beat.period;
+    // Slower triggers may be speeding up, which is no catching up.
+    const Duration most = detector_.beat.period;
     const Duration pace = std::min(earlier.pace, most);
     const Duration gain = std::min(leg.other.end->pace, most) - std::min(leg.own.end->pace, most);
     // Jitter must not excuse one that has just fallen a trigger behind.

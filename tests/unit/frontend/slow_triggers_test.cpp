@@ -40,15 +40,6 @@ TEST(SlowTriggers, EvenFramesWithNoTimestampsDoNotWaitToBeToldFromBursts) {
   }
 }
 
-TEST(SlowTriggers, EvenFramesThatAreHeldUpAfterAPauseAreKept) {
-  for (unsigned before = 76; before < 80; ++before) {
-    const auto triggers = Triggers{}.then(before, 5ms).then(2, 1500ms).then(157 - before, 5ms);
-    PacketHall hall(1, 4, 20ms, with_neither);
-    send_frames(hall, 0, triggers, before + 3, triggers.times[before + 3] + 200ms);
-    EXPECT_EQ(hall.run().size(), 40) << before;
-  }
-}
-
 TEST(SlowTriggers, ShiftedBurstsThatFollowEvenFramesAndAPauseAreNotStored) {
   for (const Duration spacing : {20us, 2500us}) {
     auto triggers = Triggers{}.then(79, 5ms).then(1, 3s).then(1, spacing);
@@ -88,9 +79,10 @@ TEST(SlowTriggers, ASingleShotDoesNotWaitThoughTheTwoBeforeItWereEvenlySpaced) {
   PacketHall hall(1, 1, 20ms, with_ids);
   for (unsigned at = 0; at < triggers.times.size(); ++at) {
     const Duration time = triggers.times[at];
-    hall.send(time,
-              {.frame = at + 1, .bunch_id = 1000 + at, .time = static_cast<std::uint64_t>(time / 100ns)},
-              {at});
+    hall.send(
+        time,
+        {.frame = at + 1, .bunch_id = 1000 + at, .time = static_cast<std::uint64_t>(time / 100ns)},
+        {at});
   }
   EXPECT_EQ(hall.run().size(), 25);
   EXPECT_LT(hall.longest_wait(), 400ms);

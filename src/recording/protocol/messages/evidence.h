@@ -17,9 +17,10 @@ struct PastTrain {
   static constexpr int kEvenToTolerance = 8;
 
   TrainId train{};
-  Duration stamp{};         // By the module's clock, if it has one.
-  Duration pace{};          // Since the train before, and at most a period.
-  Duration pause{};         // The same, if it was several periods.
+  Duration stamp{};  // By the module's clock, if it has one.
+  // Since the train before, and at most a period. With only a counter: to the next trigger.
+  Duration pace{};
+  Duration pause{};         // Since the train before, if that was several periods.
   WallTime arrived{};       // Less any delay that is known. Zero if it came in a rush.
   bool is_settled = false;  // Trains came at their own pace, so that no hold-up was under way.
   bool is_even = false;     // So were all intervals since the remembered train before it.
