@@ -197,6 +197,23 @@ TEST_P(SpareConstants, ThatStayAwayKeepTrainsWaitingUntilThoseAreGivenUp) {
   EXPECT_EQ(run.by_reason.at(Reason::given_up), 40 - run.tally.complete);
 }
 
+TEST_P(SpareConstants, ThatStayAwayKeepNoTrainWaitingThatNoDiskHas) {
+  Hall& hall = open_with_constants(7);
+  prevent_loans(hall);
+  hall.checker.expects_losses = true;
+  const trainline::Run& run = start(300);
+  const TrainId unbuilt = run.first + 150;
+  hall.network.tap = [&, usual = hall.network.tap](NodeId from, NodeId to, const Message& message) {
+    const auto* offer = std::get_if<Offer>(&message);
+    return (offer == nullptr || offer->train.train != unbuilt) && usual(from, to, message);
+  };
+  until([&] { return run.tally.complete >= 10; });
+  strike_holders(hall, crash, 0);
+  hall.wait(2 * hall.config.recovery.patience);
+  EXPECT_TRUE(run.has_verdict(unbuilt));
+  EXPECT_EQ(run.tally.lost, 1U);
+}
+
 // Only trains that no disk has may be lost after the patience.
 TEST_P(SpareConstants, OfOneModuleOnTheLastOfThreeNodesKeepItsStoredTrainsWaiting) {
   Plan plan = small_hall();

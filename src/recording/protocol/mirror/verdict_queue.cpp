@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kRepeatAfter = 300ms;
 constexpr std::size_t kSmallestBatch = 32;
 constexpr std::size_t kLargestBatch = 500;
+constexpr Duration kStuckAfter = 5s;
+constexpr std::size_t kMostSpans = 2048;  // In the report of a queue that is stuck.
 constexpr std::size_t kMostResultBytes = 4 << 20;  // In one batch.
 constexpr std::size_t kBytesPerTrainOfBlock = 200;
 // Beyond both of these the oldest are forgotten. The coordinator then adopts those trains from
@@ -95,6 +97,7 @@ Propose VerdictQueue::batch_of(auto&& trains, std::size_t most) const {
 // the next follows at once, by the same way.
 void VerdictQueue::on_tick() {
   const Instant now = host_.now();
+  if (waiting_.empty() || removed_ != 0 || !mirror_.in_contact()) moved_at_ = now;
   const bool is_due = now - repeated_ >= kRepeatAfter;
   const bool is_through = end_of_batch_ && !contains(*end_of_batch_);
   // Nodes have moved together since it was stored. The coordinator will add parity, and adopt it.
@@ -149,17 +152,20 @@ std::vector<std::pair<TrainKey, const Verdict*>> VerdictQueue::take_news() {
 }
 
 // A long queue is given as one span. That only keeps the coordinator off the trains in between
-// until the queue has drained.
+// until the queue has drained. One that the control nodes hold back may never drain.
 void VerdictQueue::report(std::vector<TrainSpan>& spans) const {
   const auto last_of = [this](TrainKey train) {
     const Run* run = mirror_.catalog().find(train.run);
     return run == nullptr ? train.train : run->last_of(train);
   };
-  if (waiting_.size() > kSmallestBatch) {
-    spans.push_back({waiting_.begin()->first.train, last_of(waiting_.rbegin()->first)});
-    return;
-  }
+  const bool is_stuck = host_.now() - moved_at_ > kStuckAfter;
+  const std::size_t most =
+      spans.size() + (is_stuck || waiting_.size() <= kSmallestBatch ? kMostSpans : 0);
   for (const TrainKey train : waiting_ | std::views::keys) {
+    if (spans.size() == most) {
+      spans.push_back({train.train, last_of(waiting_.rbegin()->first)});
+      return;
+    }
     add_train(spans, train.train, Reason::none);
     spans.back().last = last_of(train);
   }
