@@ -81,6 +81,7 @@ class Spares : public Script {
   std::optional<Jungfrau> jungfrau;
   WallTime died_at;
   unsigned redirects_to_fail = 0;
+  std::string spare_without_route;
 
  private:
   Spare::Hooks hooks_of(const std::string& host) {
@@ -93,7 +94,9 @@ class Spares : public Script {
       });
     };
     const auto redirect = [this, host](NodeId node, const std::string& to) {
-      if (redirects_to_fail != 0 && redirects_to_fail-- != 0) throw std::runtime_error("no route");
+      if (host == spare_without_route || (redirects_to_fail != 0 && redirects_to_fail-- != 0)) {
+        throw std::runtime_error("no route");
+      }
       jungfrau->modules[node.index].to_lose = to == host ? 0 : UINT_MAX;
     };
     return {run, redirect};
@@ -147,6 +150,24 @@ TEST_P(Spares, AFailingRedirectIsNamedAndRepeated) {
   until([&] { return warnings(Role::control).find("no route") != std::string::npos; });
   hall->wait(10s);
   expect_whole_again_within(run, 8s);
+}
+
+TEST_P(Spares, TheNextStandsInForOneWhoseRedirectKeepsFailing) {
+  const auto& run = record(2);
+  spare_without_route = "spare-0";
+  kill_machine_of(kVictim);
+  hall->wait(20s);
+  EXPECT_EQ(stand_ins().at(kVictim), "spare-1");
+  expect_whole_again_within(run, 16s);
+}
+
+// Its own machine may only have paused, and then still gets the packets.
+TEST_P(Spares, TheLastGivesTheModuleBackIfItsRedirectKeepsFailing) {
+  record();
+  spare_without_route = "spare-0";
+  kill_machine_of(kVictim);
+  until([&] { return !stand_ins().empty(); });
+  EXPECT_TRUE(hall->await([&] { return stand_ins().empty(); }, 12s));
 }
 
 TEST_P(Spares, AModuleThatSlipsMeanwhileIsKeptApart) {

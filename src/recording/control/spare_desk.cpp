@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kOfferHoldsFor = 1s;
 constexpr Duration kProposeEvery = 200ms;
 constexpr Duration kMissedAfter = 10s;
+constexpr Duration kRedirectWithin = 10s;
 
 }  // namespace
 
@@ -39,7 +40,7 @@ void SpareDesk::on_tick() {
   const unsigned modules = config_.detector.shape.modules;
   if (view_.up(Role::builder).empty() || (modules > 1 && view_.up(Role::frontend).empty())) return;
   for (unsigned module = 0; module < modules; ++module) {
-    const std::optional<std::string> spare = is_dead(module) ? free_spare() : std::nullopt;
+    const std::optional<std::string> spare = next_stand_in(module);
     if (!spare) continue;
     proposed_at_ = host_.now();
     return keeper_.propose({SetDuty{.revision = catalog.roster().revision + 1,
@@ -48,24 +49,44 @@ void SpareDesk::on_tick() {
   }
 }
 
+// Its own machine may only have paused, and then still gets the packets. If it is dead, the spares
+// get another try.
+std::optional<std::string> SpareDesk::next_stand_in(unsigned module) const {
+  if (cannot_be_redirected(module)) return free_spare(/*may_be_in_trouble=*/false).value_or("");
+  if (!is_dead(module)) return std::nullopt;
+  const std::optional<std::string> sound = free_spare(/*may_be_in_trouble=*/false);
+  return sound ? sound : free_spare(/*may_be_in_trouble=*/true);
+}
+
+bool SpareDesk::cannot_be_redirected(unsigned module) const {
+  const auto& members = keeper_.catalog().roster().members;
+  const auto member = members.find(frontend_node(module));
+  if (member == members.end()) return false;
+  const auto spare = spares_.find(member->second.spare);
+  return spare != spares_.end() && !spare->second.trouble.empty() &&
+         std::min(since(moved_at_, module), since(saved_at_, module)) > kRedirectWithin;
+}
+
 bool SpareDesk::is_dead(unsigned module) const {
   const Duration buffer = config_.detector.buffer;
-  const auto since = [&](const std::map<unsigned, Instant>& times) {
-    return host_.now() - (times.contains(module) ? times.at(module) : born_);
-  };
   const auto& members = keeper_.catalog().roster().members;
   const auto member = members.find(frontend_node(module));
   if (member == members.end() || view_.silence(member->first) <= buffer ||
-      since(moved_at_) <= buffer || since(saved_at_) <= buffer / 2) {
+      since(moved_at_, module) <= buffer || since(saved_at_, module) <= buffer / 2) {
     return false;
   }
   // A spare that runs is starting its front-end.
   return member->second.spare.empty() || silence_of(member->second.spare) > buffer;
 }
 
-std::optional<std::string> SpareDesk::free_spare() const {
+Duration SpareDesk::since(const std::map<unsigned, Instant>& times, unsigned module) const {
+  return host_.now() - (times.contains(module) ? times.at(module) : born_);
+}
+
+std::optional<std::string> SpareDesk::free_spare(bool may_be_in_trouble) const {
   for (const std::string& spare : config_.spares.hosts) {
     if (spares_.contains(spare) && silence_of(spare) < kOfferHoldsFor &&
+        (may_be_in_trouble || spares_.at(spare).trouble.empty()) &&
         !keeper_.catalog().roster().frontend_on(spare)) {
       return spare;
     }

@@ -15,7 +15,8 @@ namespace trainline {
 //
 // A front-end is taken for dead when a run is open, it has been silent for `buffer_s`, and no train
 // has lately been saved with its module. By then a pause would have cost trains too. A mistake
-// costs the module's trains until the spare has proved its step, and never a wrong frame.
+// costs the module's trains until the spare has proved its step, and never a wrong frame. A spare
+// that keeps failing to have the module's packets sent to it loses the module again.
 class SpareDesk {
  public:
   SpareDesk(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper)
@@ -33,8 +34,12 @@ class SpareDesk {
     std::string trouble;
   };
 
+  // Nothing if the module stays where it is. Empty for its own machine.
+  [[nodiscard]] std::optional<std::string> next_stand_in(unsigned module) const;
+  [[nodiscard]] bool cannot_be_redirected(unsigned module) const;
   [[nodiscard]] bool is_dead(unsigned module) const;
-  [[nodiscard]] std::optional<std::string> free_spare() const;
+  [[nodiscard]] Duration since(const std::map<unsigned, Instant>& times, unsigned module) const;
+  [[nodiscard]] std::optional<std::string> free_spare(bool may_be_in_trouble) const;
   [[nodiscard]] Duration silence_of(const std::string& spare) const;
 
   Host& host_;
