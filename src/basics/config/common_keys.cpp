@@ -78,4 +78,12 @@ std::map<std::string, std::string> common_keys(const Config& config) {
   return keys;
 }
 
+std::string detectors_fingerprint(const Config& config) {
+  std::string text = fmt::format("{}\n", config.detector.shape.modules);
+  for (const FurtherDetector& it : config.further) {
+    text += fmt::format("{} {} {}\n", it.detector.name, it.detector.shape.modules, it.builders);
+  }
+  return fmt::format("{:08x}", crc32c(std::as_bytes(std::span(text))));
+}
+
 }  // namespace trainline

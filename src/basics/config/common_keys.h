@@ -11,4 +11,7 @@ namespace trainline {
 // The roster and [[devices]] have fingerprints of their own, and are left out.
 std::map<std::string, std::string> common_keys(const Config& config);
 
+// A digest of the detectors in their order, from which the nodes get their numbers.
+std::string detectors_fingerprint(const Config& config);
+
 }  // namespace trainline

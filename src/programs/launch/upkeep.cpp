@@ -59,6 +59,7 @@ void Upkeep::describe(nlohmann::json& status) {
   status["version"] = TRAINLINE_VERSION;
   status["config"] = config_.file.string();
   status["roster"] = std::to_string(roster_of(config_).fingerprint());
+  status["detector_order"] = detectors_fingerprint(config_);
   status["processing"] = processing_keys(config_.processing, self_.role);
   status["file_keys"] = file_keys_;
   if (!reload_refusal_.empty()) status["reload_refusal"] = reload_refusal_;

@@ -4,6 +4,7 @@
 #include "client/runs/copy_wait.h"
 #include "client/runs/run_control.h"
 #include "client/runs/run_wait.h"
+#include "config/common_keys.h"
 #include "fake_hall.h"
 
 namespace trainline {
@@ -154,6 +155,18 @@ TEST_F(Status, OnlyANodeThatServesIsUp) {
   EXPECT_THAT(states, testing::ElementsAre("up", "starting", "stalled", "down", "unresponsive"));
   EXPECT_TRUE(of(3)["pid"].is_null());
   EXPECT_EQ(of(4)["pid"], 77);
+}
+
+TEST_F(Status, NamesANodeWhoseFurtherDetectorsAreInAnotherOrder) {
+  hall.config.further.resize(2);
+  hall.config.further[0].detector.name = "FIRST";
+  hall.config.further[1].detector.name = "SECOND";
+  Config other = hall.config;
+  std::swap(other.further[0], other.further[1]);
+  answer(0, {{"detector_order", detectors_fingerprint(hall.config)}});
+  answer(1, {{"detector_order", detectors_fingerprint(other)}});
+  EXPECT_THAT(of(0)["warnings"], testing::IsEmpty());
+  EXPECT_THAT(of(1)["warnings"].dump(), testing::HasSubstr("in another order"));
 }
 
 TEST_F(Status, NamesAWrongClockButNotASlowAnswerOrItsOwnError) {

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "config/addresses.h"
+#include "config/common_keys.h"
 #include "config/roster.h"
 #include "net/another_release.h"
 #include "net/socket_host.h"
@@ -80,8 +81,14 @@ void StatusProbe::finish_if_none_is_awaited() {
 std::vector<NodeStatus> StatusProbe::statuses() const {
   std::vector<NodeStatus> statuses;
   const std::string roster = std::to_string(roster_of(config_).fingerprint());
+  const std::string detectors = detectors_fingerprint(config_);
   for (const NodeId node : options_.nodes) {
     nlohmann::json& fields = statuses.emplace_back(judge(node)).fields;
+    if (config_.detector_number == 0 && fields.value("detector_order", detectors) != detectors) {
+      fields["warnings"].push_back(
+          "It runs with other detectors than this configuration has, or with them in another "
+          "order, so trains will lack modules. Restart it with the file that the other nodes have.");
+    }
     if (fields.value("roster", roster) == roster) continue;
     fields["warnings"].push_back(
         "It runs with other nodes or hosts than this configuration has. Give every machine the "
