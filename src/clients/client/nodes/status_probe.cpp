@@ -87,7 +87,8 @@ std::vector<NodeStatus> StatusProbe::statuses() const {
     if (config_.detector_number == 0 && fields.value("detector_order", detectors) != detectors) {
       fields["warnings"].push_back(
           "It runs with other detectors than this configuration has, or with them in another "
-          "order, so trains will lack modules. Restart it with the file that the other nodes have.");
+          "order, so trains will lack modules. Restart it with the file that the other nodes "
+          "have.");
     }
     if (fields.value("roster", roster) == roster) continue;
     fields["warnings"].push_back(

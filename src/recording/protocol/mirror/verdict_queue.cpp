@@ -13,7 +13,7 @@ constexpr Duration kRepeatAfter = 300ms;
 constexpr std::size_t kSmallestBatch = 32;
 constexpr std::size_t kLargestBatch = 500;
 constexpr Duration kStuckAfter = 5s;
-constexpr std::size_t kMostSpans = 2048;  // In the report of a queue that is stuck.
+constexpr std::size_t kMostSpans = 2048;           // In the report of a queue that is stuck.
 constexpr std::size_t kMostResultBytes = 4 << 20;  // In one batch.
 constexpr std::size_t kBytesPerTrainOfBlock = 200;
 // Beyond both of these the oldest are forgotten. The coordinator then adopts those trains from

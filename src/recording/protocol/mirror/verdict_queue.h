@@ -66,7 +66,7 @@ class VerdictQueue {
   std::vector<TrainKey> news_;
   std::set<TrainKey> unshared_;  // No front-end has been given these.
   Instant repeated_{};
-  Instant moved_at_ = host_.now();  // Or was empty, or out of touch with the control nodes.
+  Instant moved_at_ = host_.now();        // Or was empty, or out of touch with the control nodes.
   std::optional<TrainKey> end_of_batch_;  // The last that was repeated then.
   unsigned repeats_ = 0;
   std::size_t removed_ = 0;  // Since the last repeat.
