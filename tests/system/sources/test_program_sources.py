@@ -25,6 +25,7 @@ from sources.instrument import (
     record,
     trains_of,
 )
+from trainline_check.rig import faults
 from trainline_check.rig.waiting import wait_for
 
 SMALL = {"modules": 2, "frames": 4, "builders": 2, "storage": 3, "trains_per_file": 8}
@@ -247,3 +248,21 @@ def test_a_pause_of_a_detector_with_its_own_ids_makes_nothing_late(rig):
     expect_all_in(folder := run.wait().fetch(rig.folder / "out"), run)
     times = RunDirectory(str(folder)).select(XGM).train_timestamps().astype(float) / 1e9
     assert times == pytest.approx([row.triggered_at for row in run.ledger()], abs=1, rel=0)
+
+
+def test_a_source_that_is_rebuilt_from_its_parity_gives_the_same_files(rig):
+    detector = TaggedDetector(rig)
+    hall = detector.hall
+    with hall.cli.config.open("a") as config:
+        config.write(TOML)
+    connection = trainline.connect(hall.cli.config, timeout=30)
+    source = connection.source(XGM)
+    run = connection.run(detector.start_run("--trains", 4, "--sources", XGM)["run"])
+    for train in trains_of(run):
+        wait_for("the trigger", lambda train=train: len(detector.sent_at) > train - FIRST)
+        source.send(train, measured(XGM, train))
+    [plain] = run.wait().fetch(rig.folder / "plain").glob("*-DA03-*.h5")
+
+    stored = next(hall.folder.glob(f"data/*/runs/*/{plain.name}"))
+    faults.kill(hall, stored.parents[2].name)
+    assert (run.fetch(rig.folder / "rebuilt") / plain.name).read_bytes() == plain.read_bytes()

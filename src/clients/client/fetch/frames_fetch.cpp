@@ -49,6 +49,13 @@ RangeReader::Pieces read_copies(const Folders& folders, const std::vector<FileSu
   return pieces;
 }
 
+// A program stores its pieces before their triggers' times are known. One that was rebuilt has them
+// from its verdict, and must give the same file.
+void forget_times(PieceInfo& info) {
+  info.triggered_at = {};
+  for (BlockTrain& train : info.block.trains) train = {.frames = train.frames};
+}
+
 // Gathers the batch's saved trains into one file for each module. If pieces cannot be had, the file
 // gets the others. The batch is then not whole, so the next fetch writes it again.
 class FramesFetch final : public BatchFetch {
@@ -299,9 +306,11 @@ void FramesFetch::accept(const Verdict& verdict, const RangeReader::Pieces& piec
   if (!archive_ && !without_copy(verdict).empty()) report_.rebuilt_trains += trains;
   const auto clipped = std::make_shared<const std::vector<ClippedFrames>>(
       clipped_frames_of(verdict, !context().constants.empty()));
-  for (const auto& [part, piece] : pieces) {
+  for (auto [part, piece] : pieces) {
     report_.bytes += piece.bytes.size();
-    lanes_.at(part.index).add({piece, stretches_of(verdict, part.index, step()), clipped});
+    if (session_.run(range_.run).settings.source) forget_times(piece.info);
+    lanes_.at(part.index)
+        .add({std::move(piece), stretches_of(verdict, part.index, step()), clipped});
     with_frames_.insert(part.index);
   }
 }
