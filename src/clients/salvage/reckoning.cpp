@@ -197,6 +197,17 @@ class LedgerMaker {
   std::map<std::pair<const Verdict*, std::string>, std::size_t> places_;
 };
 
+// The run's last train, if it was planned or asked for and no outage has put it in doubt. What was
+// stored past that was only under way. Past any other end there may be trains that were saved.
+std::optional<TrainId> intended_end(std::span<const Run* const> known) {
+  if (known.empty()) return std::nullopt;
+  const auto is_orderly = [](const Run* copy) {
+    return !copy->in_doubt_through &&
+           (copy->end_cause == EndCause::none || copy->end_cause == EndCause::stopped);
+  };
+  return std::ranges::all_of(known, is_orderly) ? known.front()->last : std::nullopt;
+}
+
 }  // namespace
 
 Reckoning reckon(const Run& run, RangeKey range, std::span<const Run* const> known,
@@ -277,11 +288,12 @@ std::optional<TrainId> newest_train(const Run& run, RangeKey range,
   // A run may have been stopped within a block. Only a range that is whole has a ledger.
   std::optional<TrainId> end = newest;
   for (const Run* copy : known) end = std::max(end, copy->last);
+  const std::optional<TrainId> intended = intended_end(known);
   for (const PieceInfo& info : listed) {
     if (!is_of_train(info.key.part) || info.key.attempt == kTrialAttempt) continue;
     TrainId last = info.key.train + (std::max(info.block.count, 1U) - 1) * run.step();
     if (end && *end >= info.key.train) last = std::min(last, *end);
-    newest = std::max(newest, std::optional(last));
+    newest = std::max(newest, std::optional(std::min(last, intended.value_or(last))));
   }
   return newest;
 }

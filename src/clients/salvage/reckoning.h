@@ -26,7 +26,7 @@ struct Reckoning {
 Reckoning reckon(const Run& run, RangeKey range, std::span<const Run* const> known,
                  StoredPieces& pieces);
 
-// The newest train of which the range has a piece or a row.
+// The run's newest train of which the range has a piece or a row. `known` has the newest first.
 std::optional<TrainId> newest_train(const Run& run, RangeKey range,
                                     std::span<const Run* const> known, StoredPieces& pieces);
 
