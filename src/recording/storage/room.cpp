@@ -111,7 +111,8 @@ double bytes_to_come(const Config& config, const Run& run, unsigned node, unsign
   const std::uint64_t saved = run.tally.complete + run.tally.partial;
   const std::uint64_t piece_bytes =
       saved == 0 ? settings.fragment_bytes() : run.stored_bytes / saved / modules;
-  return kTrainsMayGrow * pieces * static_cast<double>(trains * (piece_bytes + kPiecePaddingBytes));
+  return kTrainsMayGrow * pieces * static_cast<double>(trains) *
+         (static_cast<double>(piece_bytes) + padding_per_train(settings.cell_trains()));
 }
 
 RoomUse use_of(const Catalog& catalog, const PieceKey& key, bool is_salvaged) {

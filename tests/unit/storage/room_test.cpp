@@ -28,6 +28,15 @@ TEST(Room, IsKeptFromRepairOnlyForTheNodesShareOfTheRun) {
   EXPECT_NEAR(modules_kept(2), 2.2, 0.1);
 }
 
+TEST(Room, TrainsOfABlockShareTheirPadding) {
+  trainline::Run run{.first = TrainId{1}, .last = TrainId{1'000'000}};
+  run.settings.shape = {.modules = 1, .frames = 1, .rows = 4, .cols = 16};
+  run.settings.beat.period = 500us;
+  run.settings.redundancy = false;
+  run.settings.block_trains = 64;
+  EXPECT_NEAR(bytes_to_come({}, run, 0, 1) / 1e6, 300, 50);
+}
+
 TEST(Room, EachUseLeavesSomeToThoseThatMatterMore) {
   Config config;
   config.hall.storage = 1;

@@ -70,7 +70,7 @@ double source_footprint(const RunSettings& rule, StorageSet nodes, const SourceS
   const unsigned copies = 1 + tolerance_on(rule, nodes).any;
   const unsigned trains_per_file =
       std::max(1U, rule.trains_per_file / trains_per_due(rule, source));
-  return copies * (bytes + kPiecePaddingBytes +
+  return copies * (bytes + padding_per_train(rule.cell_trains() / trains_per_due(rule, source)) +
                    kIndexBytesPerFrame * static_cast<double>(source.arrays.size())) +
          (copies + nodes.size()) * kBytesPerFile / trains_per_file;
 }
@@ -218,7 +218,7 @@ double expected_piece_size(const Catalog& catalog, const RunSettings& settings, 
 
 double expected_piece_footprint(const Catalog& catalog, const RunSettings& settings,
                                 const Run* run) {
-  return expected_piece_size(catalog, settings, run) + kPiecePaddingBytes +
+  return expected_piece_size(catalog, settings, run) + padding_per_train(settings.cell_trains()) +
          kIndexBytesPerFrame * settings.frames() + 2 * kBytesPerFile / settings.trains_per_file;
 }
 
