@@ -54,7 +54,6 @@ class Reconciler {
   [[nodiscard]] Duration rest() const;
 
   [[nodiscard]] bool is_working() const { return !passes_.empty(); }
-  [[nodiscard]] bool is_working_on(RangeKey range) const { return passes_.contains(range); }
   [[nodiscard]] std::size_t ranges_to_check() const;
   // The runs of which it may lack pieces that the catalog says it holds. `doubts_all` is for while
   // `check_everything` is due.

@@ -1,10 +1,15 @@
 #include "storage/scrubber.h"
 
+#include <algorithm>
+
 namespace trainline {
 namespace {
 
 constexpr Duration kRest = 15s;  // After start-up, and between rounds.
 constexpr double kPartUnderBeam = 0.25;
+// However small its frames, a train's rows in the indexes and the ledger take about as long to
+// check as so many bytes.
+constexpr std::uint64_t kLeastBytesPerTrain = 2048;
 
 }  // namespace
 
@@ -48,6 +53,13 @@ std::optional<RangeKey> Scrubber::next_range() const {
   return std::nullopt;
 }
 
+std::uint64_t Scrubber::least_bytes() const {
+  const Run* run = catalog_.find(range_.run);
+  if (run == nullptr || range_.is_constants()) return 0;
+  return kLeastBytesPerTrain * (run->trains_before(run->range_last(range_.index) + 1) -
+                                run->trains_before(run->range_first(range_.index)));
+}
+
 void Scrubber::step() {
   on_disk_ = true;
   const auto found = std::make_shared<std::optional<ShelfListing>>();
@@ -61,9 +73,12 @@ void Scrubber::step() {
         const double speed = static_cast<double>(config_.recovery.scrub_bytes_per_s) *
                              (spare_.beam_is_on() ? kPartUnderBeam : 1);
         scrubbed_bytes_ += bytes;
-        due_at_ = began + from_seconds(static_cast<double>(bytes) / speed);
+        const bool has_ended = error || *found;
+        const std::uint64_t charged =
+            std::max(audit_->read_bytes(), has_ended ? least_bytes() : 0) - before;
+        due_at_ = began + from_seconds(static_cast<double>(charged) / speed);
         host_.tick_within({});
-        if (!error && !*found) return;
+        if (!has_ended) return;
         audit_.reset();
         on_read_(range_, found->value_or(ShelfListing{}).problems);  // Repair meets the error too.
       });

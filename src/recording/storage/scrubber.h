@@ -29,6 +29,7 @@ class Scrubber {
 
  private:
   [[nodiscard]] std::optional<RangeKey> next_range() const;
+  [[nodiscard]] std::uint64_t least_bytes() const;  // That the range counts for.
   void step();
 
   Host& host_;

@@ -6,6 +6,7 @@
 #include <boost/container_hash/hash.hpp>
 
 #include <algorithm>
+#include <chrono>
 #include <list>
 #include <map>
 #include <set>
@@ -25,6 +26,10 @@ namespace fs = std::filesystem;
 // their own allowance, so that a sweep over sealed ones cannot make them need a scan.
 constexpr std::size_t kMostOpenFiles = 2048;
 constexpr std::size_t kMostOtherFiles = 96;
+// The index of a file of blocks grows with its trains. Once idle, it counts as one for each so
+// many.
+constexpr std::size_t kTrainsCountedAsOne = 2048;
+constexpr Duration kIdleAfter = 10s;
 
 constexpr const char* kMarkName = "catalog-mark";
 
@@ -51,11 +56,12 @@ class DiskShelf::Files {
     auto [place, is_new] = places_.try_emplace(key);
     if (is_new) {
       place->second =
-          recent_.emplace(recent_.begin(), key, std::make_shared<PieceFile>(folders, key));
+          recent_.insert(recent_.begin(), {key, std::make_shared<PieceFile>(folders, key), {}});
     } else {
       recent_.splice(recent_.begin(), recent_, place->second);
     }
-    auto file = place->second->second;
+    place->second->used_at = Clock::now();
+    auto file = place->second->file;
     if (is_new) trim();
     return file;
   }
@@ -69,14 +75,27 @@ class DiskShelf::Files {
   RunFolders folders;
 
  private:
-  using Recent = std::list<std::pair<FileKey, std::shared_ptr<PieceFile>>>;
+  using Clock = std::chrono::steady_clock;
+  struct Entry {
+    FileKey key;
+    std::shared_ptr<PieceFile> file;
+    Clock::time_point used_at;
+  };
+  using Recent = std::list<Entry>;
 
   void trim() {
     std::size_t open = 0;
     std::size_t others = 0;
+    const Clock::time_point idle_before = Clock::now() - kIdleAfter;
     for (auto next = recent_.begin(); next != recent_.end();) {
-      const auto& [key, file] = *next;
-      const bool too_many = file->is_open() ? ++open > kMostOpenFiles : ++others > kMostOtherFiles;
+      const auto& [key, file, used_at] = *next;
+      const bool is_open = file->is_open();
+      if (is_open) {
+        ++open;
+      } else {
+        others += 1 + (used_at < idle_before ? file->block_trains() / kTrainsCountedAsOne : 0);
+      }
+      const bool too_many = is_open ? open > kMostOpenFiles : others > kMostOtherFiles;
       if (too_many && file.use_count() == 1) {
         places_.erase(key);
         next = recent_.erase(next);

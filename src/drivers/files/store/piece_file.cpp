@@ -33,6 +33,12 @@ Unrecognised is_being_read(const fs::path& path) {
       "or make room for twice its size"};
 }
 
+std::size_t block_trains_in(const Seal& seal) {
+  std::size_t trains = 0;
+  for (const Seal::Entry& entry : seal.entries) trains += entry.info.block.count;
+  return trains;
+}
+
 std::string copy_name(FileKey key) { return open_name(key) + ".part"; }
 
 }  // namespace
@@ -173,6 +179,7 @@ void PieceFile::seal(std::span<const PieceKey> keep, const std::optional<FileCon
   log_.junk = {seal->log_end};
   has_unread_ = false;
   rename(visible && contents ? seal->visible_name() : sealed_name(key_));
+  block_trains_ = block_trains_in(*seal);
   seal_ = std::move(seal);
   problems_.clear();
   sync_name();
@@ -381,6 +388,7 @@ void PieceFile::load(const DiskFile& file, const std::string& name) {
   if (seal) {
     if (replaced) report("it was replaced");
     expected_.clear();
+    block_trains_ = block_trains_in(*seal);
     log_ = seal->log();
     log_.junk = {seal->log_end};
     // The other prefix would misstate the data.

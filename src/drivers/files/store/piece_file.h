@@ -44,6 +44,8 @@ class PieceFile {
 
   // As of the last call. What is known of an open file takes a scan to learn again.
   [[nodiscard]] bool is_open() const { return open_; }
+  // How many trains the blocks in its last seal have.
+  [[nodiscard]] std::size_t block_trains() const { return block_trains_; }
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -84,6 +86,7 @@ class PieceFile {
   const FileKey key_;
   const std::filesystem::path folder_;
   std::atomic<bool> open_ = false;
+  std::atomic<std::size_t> block_trains_ = 0;
 
   std::mutex mutex_;  // Guards the rest. Reads and scans let go of it while they use the disk.
   std::condition_variable scan_ended_;
