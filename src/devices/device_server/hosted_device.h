@@ -16,6 +16,9 @@ namespace trainline::devices {
 
 // One device in its server. It owns the driver, checks each command before the driver sees it, and
 // publishes and stores what comes of it.
+//
+// The driver's life is in hosted_device.cpp, and the rest in hosted_commands.cpp and
+// hosted_values.cpp.
 class HostedDevice final : public Context {
  public:
   static constexpr Duration kBlockedAfter = 3s;
@@ -88,6 +91,10 @@ class HostedDevice final : public Context {
     bool is_stop = false;
   };
 
+  static WallTime wall_clock();
+  static std::string current_exception_text();
+  static bool has_alarm_limits(const Property& property);
+
   // Returns its first values.
   std::vector<Value> take_over(const SettingsStore::Values& stored);
   void adopt_when_idle(const SettingsStore::Values& missed);
@@ -122,6 +129,9 @@ class HostedDevice final : public Context {
   void show(Common property, std::string_view text);
   void update_alarm();
   [[nodiscard]] std::uint32_t require(std::string_view property) const;
+
+  // The device whose driver this thread has called last.
+  static inline thread_local const HostedDevice* calling_ = nullptr;
 
   const Services& services_;
   const Group& group_;
