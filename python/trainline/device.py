@@ -7,18 +7,16 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cached_property
 from html import escape
-from typing import TYPE_CHECKING, Any, Self
+from typing import Any, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 from . import _core
+from ._connection import Connection
 from .errors import Invalid, TrainlineError, check
 from .records import CommandRecord, Reading, Value
 from .subscription import POLL_S, Subscription
-
-if TYPE_CHECKING:
-    from .hall import Hall
 
 _LAST_NS = 2**63 - 1
 
@@ -76,7 +74,7 @@ class Action:
 class Device:
     """One device. Its properties are also attributes, and its commands methods."""
 
-    def __init__(self, hall: "Hall", name: str, device_class: str) -> None:
+    def __init__(self, hall: Connection, name: str, device_class: str) -> None:
         self._hall = hall
         self._name = name
         self._class = device_class

@@ -9,13 +9,13 @@ from os import PathLike
 from typing import Any, Literal
 
 from . import _core
+from ._connection import Connection, _names
 from .device import Action, Device, _plain
 from .errors import Invalid, TrainlineError, check
-from .records import Difference, Reading, Value
+from .records import Difference, Value
 from .run import Run, labels_of, pulse_list
 from .source import Source
 from .stream import Frames, Stream
-from .subscription import Subscription
 
 Settings = Mapping[str, Mapping[str, Value]]  # By device and property.
 
@@ -31,21 +31,15 @@ def connect(
     return Hall(config, timeout, who)
 
 
-class Hall:
+class Hall(Connection):
     """A hall's devices and runs. Several threads may use it; a forked process may not."""
 
     def __init__(self, config: str | PathLike[str], timeout: float, who: str) -> None:
-        self.timeout = timeout
-        self.who = who
+        super().__init__(config, timeout, who)
         self._file = config
-        self._config = _core.Config(config)
-        self._core = _core.Devices(self._config)
         self._path = os.path.abspath(config)
         self._sources: dict[str, Source] = {}
         self._sources_lock = threading.Lock()
-        self._locks: dict[str, str] = {}
-        self._unreleased_locks: dict[str, str] = {}  # Only another `unlock` names these.
-        self._locked_blocks: list[tuple[str, str]] = []  # The device and lock of each open one.
 
     def __getitem__(self, name: str) -> Device:
         return Device(self, name, self._core.class_of(name))
@@ -67,17 +61,6 @@ class Hall:
         self, device: str, command: str, *arguments: Value, timeout: float | None = None
     ) -> Action:
         return self[device].call(command, *arguments, timeout=timeout)
-
-    def read(self, *patterns: str, properties: Iterable[str] = ()) -> dict[str, dict[str, Reading]]:
-        """Current values by device and property. A device that is out of reach has none."""
-        return {
-            device: {name: Reading(*reading) for name, reading in readings.items()}
-            for device, readings in self._core.read(patterns or ["*"], _names(properties)).items()
-        }
-
-    def subscribe(self, *patterns: str, properties: Iterable[str] = ()) -> Subscription:
-        patterns = patterns or ("*",)
-        return Subscription(self._core.watch(patterns, _names(properties)), patterns)
 
     def save(self, *patterns: str) -> dict[str, dict[str, Value]]:
         """Settings and positions. As JSON, this is what `trainline settings save` writes.
@@ -250,10 +233,6 @@ def _check_restored(results: Iterable[tuple[tuple[Any, ...], tuple[int, str, str
             errors.append(error)
     if errors:
         raise ExceptionGroup("some settings were not restored", errors)
-
-
-def _names(properties: Iterable[str]) -> list[str]:
-    return [properties] if isinstance(properties, str) else list(properties)
 
 
 def _plain_settings(saved: Settings) -> Settings:

@@ -1,5 +1,6 @@
 #include "client/client.h"
 #include "catalog/run_queue.h"
+#include "client/operator_rank.h"
 
 #include <fmt/format.h>
 
@@ -31,7 +32,6 @@
 #include "files/folders/archive_label.h"
 #include "files/folders/manifest.h"
 #include "net/socket_host.h"
-#include "security/credentials.h"
 
 namespace trainline {
 namespace {
@@ -277,11 +277,6 @@ const SourceSpec& source_named(const Config& config, std::string_view name) {
   throw ClientError(ClientError::Kind::bad_request,
                     fmt::format(R"({} has no source "{}"{})", config.file.string(), name,
                                 did_you_mean(name, names)));
-}
-
-void require_operator(const Config& config) {
-  if (security::own_rank(config) >= security::Rank::operator_) return;
-  throw ClientError(ClientError::Kind::failed, security::kOnlyOperators);
 }
 
 Run Client::start_run(const RunRequest& request) const {

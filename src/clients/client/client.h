@@ -153,7 +153,4 @@ class Client {
 // Throws ClientError if there is none.
 const SourceSpec& source_named(const Config& config, std::string_view name);
 
-// Throws ClientError for an observer, whose orders the nodes would drop without a word.
-void require_operator(const Config& config);
-
 }  // namespace trainline

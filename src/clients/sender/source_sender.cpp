@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "client/client.h"
+#include "client/operator_rank.h"
 #include "net/socket_host.h"
 #include "processing/plain/source_piece.h"
 #include "supplier/supplier.h"

@@ -9,6 +9,7 @@
 #include "client/client.h"
 #include "client/error.h"
 #include "client/nodes/rolling_restart.h"
+#include "client/operator_rank.h"
 #include "config/addresses.h"
 
 namespace trainline::cli {

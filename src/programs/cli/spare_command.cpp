@@ -7,6 +7,7 @@
 #include "client/client.h"
 #include "client/error.h"
 #include "client/nodes/duty_control.h"
+#include "client/operator_rank.h"
 #include "launch/node.h"
 #include "launch/spare_machine.h"
 

@@ -11,11 +11,11 @@
 #include <utility>
 
 #include "catalog/layout.h"
-#include "client/client.h"
 #include "client/error.h"
 #include "client/nodes/drain_room.h"
 #include "client/nodes/duty_control.h"
 #include "client/nodes/status.h"
+#include "client/operator_rank.h"
 #include "client/runs/run_facts.h"
 #include "config/common_keys.h"
 #include "config/processing_section.h"
