@@ -6,9 +6,8 @@ import operator
 import os
 import warnings
 import weakref
-from bisect import bisect_left
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property
 from itertools import chain
 from os import PathLike
@@ -19,6 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _core
+from ._train_ids import TrainIds
 from .errors import Failed, Invalid
 from .records import Step
 
@@ -68,11 +68,11 @@ class FetchedRun:
         self._frame_shape = (rows, cols)
         self._stored_shape = (rows, cols) if planes == 1 else (planes, rows, cols)
         self._identity, is_fetched, gaps = self._reader.standing()
-        self.sources: dict[str, tuple[int, ...]] = {}
+        self.sources: dict[str, Sequence[int]] = {}
         """The further sources, each with the IDs of the trains that it has, rising."""
         for reader in [] if _track else self._reader.open_sources():
             name, _, held, is_whole, lacking = reader.facts()
-            self.sources[name] = tuple(chain(*held))
+            self.sources[name] = TrainIds(held)
             is_fetched = is_fetched and is_whole
             gaps += [it.replace("all modules", name, 1) for it in lacking]
         self.detectors: dict[str, FetchedRun] = {}
@@ -111,9 +111,9 @@ class FetchedRun:
         vars(self).update(state, _spare=deque(maxlen=1))
 
     @cached_property
-    def trains(self) -> tuple[int, ...]:
+    def trains(self) -> Sequence[int]:
         """The IDs of the saved trains, rising."""
-        return tuple(chain(*self._ranges))
+        return TrainIds(self._ranges)
 
     @cached_property
     def _reader(self) -> _core.RunReader:
@@ -157,6 +157,8 @@ class FetchedRun:
             return self.detectors[detector].frames(
                 train, modules, calibrated, out_of_step=out_of_step
             )
+        if not self.modules:
+            raise Invalid(f"{self.folder} was fetched without frames")
         chosen = self.modules if modules is None else tuple(modules)
         frame_shape = self._frame_shape if calibrated else self._stored_shape
         dtype = np.dtype("float32" if calibrated else self._stored_type)
@@ -207,15 +209,15 @@ class FetchedRun:
         if source not in self.sources:
             raise Invalid(f"the folder has no source {source!r}, only {list(self.sources)}")
         held = self.sources[source]
-        place = bisect_left(held, train)
-        if held[place : place + 1] != (train,):
+        if train not in held:
             return None
+        train = held[held.index(train)]
         try:
-            return self._read_arrays(source, held[place])
+            return self._read_arrays(source, train)
         except Failed:  # A fetch may have moved the train into a longer file.
             vars(self).pop("_reader", None)
             vars(self).pop("_source_readers", None)
-            return self._read_arrays(source, held[place])
+            return self._read_arrays(source, train)
 
     @cached_property
     def _source_readers(self) -> "dict[str, tuple[_core.SourceReader, _core._ArraySpecs]]":

@@ -12,7 +12,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -116,14 +116,14 @@ def _restart(hall: OwnHall) -> None:
     print(f"all nodes restarted, and a run began, in {run.trigger_of(run.first) - began:.1f} s")
 
 
-def _cost(hall: OwnHall, what: str, argv: list[str], size: int) -> Row:
+def _cost(hall: OwnHall, what: str, argv: list[str], size: Callable[[], int] | None = None) -> Row:
     began = time.monotonic()
     with subprocess.Popen(argv, stdout=subprocess.DEVNULL, env=hall.cli.env) as program:
         _, status, usage = os.wait4(program.pid, 0)
     seconds = time.monotonic() - began
     if status != 0:
         sys.exit(f"{what} has failed")
-    rate = size / 1e6 / seconds if size else ""
+    rate = size() / 1e6 / seconds if size else ""
     return {"command": what, "seconds": seconds, "peak_mb": usage.ru_maxrss / 1e3, "mb_per_s": rate}
 
 
@@ -136,14 +136,20 @@ def _bytes_by_kind(hall: OwnHall, run: int) -> Counter[str]:
     return sizes
 
 
+def _size_of(folder: Path) -> int:
+    return sum(path.stat().st_size for path in folder.rglob("*.h5"))
+
+
 def _read(hall: OwnHall, run: Json) -> None:
     number, folder = run["run"], hall.folder / "fetched"
     sizes = _bytes_by_kind(hall, number)
     open_run = [sys.executable, "-c", _OPEN_RUN, str(folder), str(run["last_train"])]
     table = Table()
-    table.add(_cost(hall, "verify", hall.cli.argv("verify", number), sizes.total()))
-    table.add(_cost(hall, "fetch", hall.cli.argv("fetch", number, folder), sizes["frames"]))
-    table.add(_cost(hall, "open_run", open_run, 0))
+    table.add(_cost(hall, "verify", hall.cli.argv("verify", number), sizes.total))
+    table.add(
+        _cost(hall, "fetch", hall.cli.argv("fetch", number, folder), lambda: _size_of(folder))
+    )
+    table.add(_cost(hall, "open_run", open_run))
     sizes["compressed"] = compressed_bytes(folder)
     saved = run["complete"] + run["partial"]
     print("bytes a train:", ", ".join(f"{kind} {size / saved:.1f}" for kind, size in sizes.items()))

@@ -143,6 +143,8 @@ void fill_file(PatientFile* target, const std::function<void(hid_t file)>& fill)
   static const hid_t kDriver = checked(H5FDregister(&kClass));
   const Handle access(H5Pcreate(H5P_FILE_ACCESS));
   checked(H5Pset_driver(access, kDriver, static_cast<const void*>(&target)));
+  // It would read back the surroundings of each part of a column that is written.
+  checked(H5Pset_sieve_buf_size(access, 0));
   Handle file(H5Fcreate("patient", H5F_ACC_TRUNC, hdf5::timeless(H5P_FILE_CREATE), access));
   fill(file);
   file.close();

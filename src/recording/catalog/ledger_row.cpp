@@ -92,6 +92,7 @@ LedgerRow row_of(const Verdict& verdict, std::uint32_t offset, std::uint64_t ste
 
 std::vector<LedgerRow> rows_of(const Verdict& verdict, std::uint64_t step) {
   std::vector<LedgerRow> rows;
+  rows.reserve(std::max(verdict.block.count, 1U));
   for (std::uint32_t offset = 0; offset < std::max(verdict.block.count, 1U); ++offset) {
     const auto has_it = [offset](const BlockSpan& it) { return it.contains(offset); };
     if (std::ranges::none_of(verdict.trimmed, has_it))
@@ -105,7 +106,9 @@ std::vector<LedgerRow> rows_of(const std::vector<Verdict>& verdicts, std::uint64
   for (const Verdict& verdict : verdicts) {
     std::ranges::move(rows_of(verdict, step), std::back_inserter(rows));
   }
-  std::ranges::sort(rows, {}, &LedgerRow::train);
+  if (!std::ranges::is_sorted(rows, {}, &LedgerRow::train)) {
+    std::ranges::sort(rows, {}, &LedgerRow::train);
+  }
   return rows;
 }
 

@@ -29,6 +29,10 @@ def test_the_folder_has_the_tables_and_sources_of_a_whole_fetch(rig):
         data = RunDirectory(it)
         assert data.all_sources == {name for name in whole.all_sources if "/DET/" not in name}
         assert np.array_equal(science.result(data, "intensity"), science.result(whole, "intensity"))
+        opened = trainline.open_run(it)
+        assert (opened.trains, opened.processing) == (tuple(trains_of(run)), "offset")
+        with pytest.raises(trainline.Invalid, match="without frames"):
+            opened.frames(run.first_train)
     arrays = trainline.open_run(folder).arrays(XGM, run.first_train)
     np.testing.assert_equal(arrays, measured(XGM, run.first_train))
 

@@ -10,6 +10,7 @@
 #include "fake_hall.h"
 #include "files/hdf5.h"
 #include "files/layout/exdf.h"
+#include "files/layout/run_tables.h"
 #include "files/names.h"
 #include "files/reading/run_reader.h"
 
@@ -40,6 +41,7 @@ class Blocks : public testing::Test {
     hall.save_block(8, 2);
     hall.save_block(8, 8, {{{6, 1}, {0b1111}, Reason::id_skipped}});
     hall.save_block(16, 8, {{{1, 1}, {0b0100}, Reason::out_of_step, 0, "", {FrameHeader{7}}}});
+    verdicts = hall.catalog.find(FakeHall::kRun)->ledger_block(0);
     hall.archive(0);
   }
 
@@ -101,6 +103,7 @@ class Blocks : public testing::Test {
 
   FakeHall hall{kTrains, 8};
   fs::path root;
+  LedgerBlock verdicts;
 };
 
 TEST_F(Blocks, EachTrainHasOneRowAlsoForAFollower) {
@@ -130,6 +133,35 @@ TEST_F(Blocks, FetchedFilesShowJustTheFramesOfTheRows) {
   EXPECT_EQ(report.trains, kTrains - 1);
   EXPECT_EQ(report.bytes, hall.catalog.find(FakeHall::kRun)->stored_bytes);
   expect_read(0, kTrains - 1);
+}
+
+TEST_F(Blocks, AFolderWithoutFramesKnowsItsSavedTrains) {
+  record();
+  fetch({.modules = ModuleSet{}});
+  RunReader reader(root);
+  EXPECT_THAT(reader.index().gaps, IsEmpty());
+  for (unsigned n = 0; n < 24; ++n) {
+    EXPECT_EQ(reader.index().trains.find(FakeHall::kFirst + n).has_value(),
+              n < kTrains && n != kLost)
+        << n;
+  }
+  EXPECT_EQ(reader.frames_by_ledger(FakeHall::kFirst + 20).first, 2);
+
+  fs::remove(root / ledger_file_name({FakeHall::kRun, 0}, Processing::raw));
+  EXPECT_EQ(RunReader(root).index().gaps.size(), 1);
+}
+
+TEST_F(Blocks, ThatInterleaveGiveRowsInOrderAPartAtATime) {
+  record();
+  const trainline::Run& run = *hall.catalog.find(FakeHall::kRun);
+  LedgerSpill ledger(1);
+  ledger.add(verdicts);
+  LedgerRows rows;
+  ledger.read(run, [&](const LedgerRows& part, bool) {
+    rows.insert(rows.end(), part.begin(), part.end());
+  });
+  EXPECT_EQ(rows.size(), kTrains);
+  EXPECT_EQ(rows, rows_of(verdicts, run.step()));
 }
 
 TEST_F(Blocks, AreRebuiltFromParity) {

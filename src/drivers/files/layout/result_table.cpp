@@ -32,7 +32,8 @@ bool has_frame_results(const Run& run) {
 template <class Pick>
 void write_column(hid_t group, const char* name, const LedgerRows& rows, Slab slab, Pick pick) {
   std::vector<std::invoke_result_t<Pick, const LedgerRow&>> column;
-  std::ranges::transform(rows, std::back_inserter(column), pick);
+  column.reserve(rows.size());
+  for (const LedgerRow& row : rows) column.push_back(pick(row));
   slab.write(group, name, column);
 }
 
@@ -44,7 +45,7 @@ void write_frames(hid_t group, const char* name, const Run& run, const LedgerRow
   std::vector<T> table(rows.size() * frames, unknown);
   for (std::size_t row = 0; row < rows.size(); ++row) {
     if (!is_measured(rows[row])) continue;
-    const std::vector<T> values = pick(rows[row]);
+    const std::vector<T>& values = pick(rows[row]);
     if (values.size() == frames) std::ranges::copy(values, &table[row * frames]);
   }
   slab.write(group, name, table, frames);
@@ -149,17 +150,17 @@ void write_regions(hid_t group, const Run& run, const LedgerRows& rows, Slab sla
 }
 
 // After an outage, hits may have been chosen by a tuning that the catalog has lost.
-Tuning stated_tuning(const Run& run, const LedgerRow& entry) {
+const Tuning& stated_tuning(const Run& run, const LedgerRow& entry) {
+  static const Tuning kForgotten{.revision = UINT32_MAX,
+                                 .lit_photons = kUnknown,
+                                 .hit_percent = kUnknown,
+                                 .spots = {0, 0, kUnknown, kUnknown}};
   const Tuning& known = run.tuning_of(entry);
   const TrainId last = run.last_of(TrainKey{run.id, entry.block_first, entry.block_count});
   const bool is_forgotten = entry.saved() && run.settings.judges_frames() &&
                             entry.block_first <= run.in_doubt_through &&
                             !was_made_with(entry.attempt, run.tuning_of(last, entry.attempt));
-  if (!is_forgotten) return known;
-  return {.revision = UINT32_MAX,
-          .lit_photons = kUnknown,
-          .hit_percent = kUnknown,
-          .spots = {0, 0, kUnknown, kUnknown}};
+  return is_forgotten ? kForgotten : known;
 }
 
 void write_stages(hid_t group, const LedgerRows& rows, Slab slab, const TableForm& form) {
@@ -197,8 +198,20 @@ void write_missing_modules(hid_t group, const Run& run, const LedgerRows& rows, 
   slab.write(group, "missingModules", words, 2);
 }
 
-void widen_for_results(TableForm& form, const Run& run, const LedgerRows& rows) {
-  for (const LedgerRow& row : rows) {
+void widen_for_results(TableForm& form, const Run& run, const Verdict& verdict) {
+  const auto has_new_region = [&](const Tuning& tuning) {
+    return std::ranges::any_of(tuning.regions,
+                               [&](const Region& it) { return !form.regions.contains(it.name); });
+  };
+  const auto has_stages = [](const std::optional<TrainResult>& it) {
+    return it && !it->stages.empty();
+  };
+  if (std::ranges::none_of(run.tunings, has_new_region) && !has_stages(verdict.result) &&
+      std::ranges::none_of(verdict.results, has_stages)) {
+    return;  // Making the rows would take far longer.
+  }
+  for (const LedgerRow& row : rows_of(verdict, run.step())) {
+    if (!run.contains(row.train)) continue;
     for (const Region& region : run.tuning_of(row).regions) form.regions.insert(region.name);
     if (!row.result) continue;
     for (const StageResult& stage : row.result->stages) {

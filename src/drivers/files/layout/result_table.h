@@ -15,8 +15,8 @@ namespace trainline {
 void write_missing_modules(hid_t group, const Run& run, const LedgerRows& rows, Slab slab,
                            const std::function<ModuleSet(const LedgerRow&)>& present);
 
-// Adds the regions and stages of these rows.
-void widen_for_results(TableForm& form, const Run& run, const LedgerRows& rows);
+// Adds the regions and stages of those of its trains that the run has.
+void widen_for_results(TableForm& form, const Run& run, const Verdict& verdict);
 
 // Fills `group` with each train's result and tuning. Hold hdf5::lock().
 void write_results(hid_t group, const Run& run, const LedgerRows& rows, Slab slab,

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "catalog/mode_names.h"
 #include "catalog/tracks.h"
 #include "catalog/unverified.h"
 #include "files/hdf5.h"
@@ -64,7 +65,10 @@ fs::path write_table(const fs::path& path, const Run& run, std::uint32_t sequenc
       const std::vector<std::uint64_t> count(size, 1);
       for (ExdfSource& it : sources) std::tie(it.first, it.count) = std::tie(first, count);
       TriggerTimes times;
-      for (const LedgerRow& row : rows) times[row.train] = trigger_time(run.settings, row);
+      for (const LedgerRow& row : rows) {
+        if (row.time_quality == TimeQuality::scheduled) continue;
+        times.emplace_hint(times.end(), row.train, row.triggered_at);
+      }
       write_exdf_index(file, {run.id, sequence}, run.settings, run.settings.labels,
                        count_up(raw(run.train_number(slab.first)), size, run.step()), times,
                        sources, slab);
@@ -368,7 +372,7 @@ fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerSpill
     sources = {{"INSTRUMENT", fmt::format("HLS_DAQ/LEDGER_OF/{}/ledger", source->name)}};
   }
   if (!run.settings.source) {
-    ledger.read(run, [&](const LedgerRows& rows, bool) { widen_for_results(form, run, rows); });
+    ledger.read_verdicts([&](const Verdict& verdict) { widen_for_results(form, run, verdict); });
   }
   OutOfStepTable out_of_step;
   const auto write_rows = [&](hid_t file, const LedgerRows& rows, Slab slab, bool are_last) {
@@ -378,6 +382,8 @@ fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerSpill
     out_of_step.add(rows);
     if (are_last) {
       out_of_step.write(file);
+      hdf5::set_attribute(file, "processing",
+                          std::string(processing_name(run.settings.processing)).c_str());
       if (!is_track(run.id)) write_steps(file, steps);
     }
     write_results(create_group(file, "INSTRUMENT/" + sources.back().name), run, rows, slab, form);

@@ -1,7 +1,5 @@
 #include "files/reading/fetched_scan.h"
 
-#include <algorithm>
-#include <array>
 #include <map>
 #include <stdexcept>
 #include <utility>
@@ -11,6 +9,7 @@
 #include "files/layout/exdf_index.h"
 #include "files/layout/run_tables.h"
 #include "files/layout/step_table.h"
+#include "files/reading/ledger_trains.h"
 
 namespace trainline {
 
@@ -21,16 +20,12 @@ std::vector<fs::path> ledger_files(const fs::path& folder, RunId run, Processing
   if (!manifest) return {folder / ledger_file_name({run, 0}, processing)};
   std::vector<fs::path> files;
   for (const Manifest::Batch* batch : manifest->all(Manifest::Batch::Kind::tables)) {
-    // A folder without frames does not know its run's processing.
-    const std::array names{ledger_file_name({run, batch->sequence}, Processing::raw),
-                           ledger_file_name({run, batch->sequence}, Processing::offset)};
-    for (const FileSum& sum : batch->files.value_or(std::vector<FileSum>{})) {
-      if (std::ranges::count(names, sum.name) == 0) continue;
-      if (find_change(folder, sum)) {
-        throw std::runtime_error((folder / sum.name).string() + " is not intact; fetch again");
-      }
-      files.push_back(folder / sum.name);
+    const FileSum* sum = ledger_file_in(*batch, run);
+    if (sum == nullptr) continue;
+    if (find_change(folder, *sum)) {
+      throw std::runtime_error((folder / sum->name).string() + " is not intact; fetch again");
     }
+    files.push_back(folder / sum->name);
   }
   return files;
 }

@@ -2,10 +2,12 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "files/hdf5.h"
 #include "files/layout/run_tables.h"
+#include "files/reading/ledger_trains.h"
 
 namespace trainline {
 namespace {
@@ -38,13 +40,9 @@ fs::path find_table(const ReadingIndex& index, Processing processing, TrainId tr
   const auto deadline = std::chrono::steady_clock::now() + kTablesPatience;
   while (const std::optional<Manifest> manifest = read_manifest(index.folder, index.run)) {
     for (const Manifest::Batch* batch : manifest->all(Manifest::Batch::Kind::tables)) {
-      if (train < batch->first || train > batch->last || !batch->files) continue;
-      for (const FileSum& sum : *batch->files) {
-        if (sum.name == ledger_file_name({index.run, batch->sequence}, processing) &&
-            !find_change(index.folder, sum)) {
-          return index.folder / sum.name;
-        }
-      }
+      if (train < batch->first || train > batch->last) continue;
+      const FileSum* sum = ledger_file_in(*batch, index.run);
+      if (sum != nullptr && !find_change(index.folder, *sum)) return index.folder / sum->name;
     }
     if (manifest->ended || std::chrono::steady_clock::now() > deadline) {
       throw std::runtime_error(fmt::format("{} has no intact DA02 file with train {}; fetch again",
@@ -57,6 +55,12 @@ fs::path find_table(const ReadingIndex& index, Processing processing, TrainId tr
 
 }  // namespace
 
+std::optional<std::uint32_t> LedgerFrames::count_of(TrainId train) const {
+  if (train < first || (train - first) % step != 0) return std::nullopt;
+  const std::uint64_t row = (train - first) / step;
+  return row < counts.size() ? std::optional(counts[row]) : std::nullopt;
+}
+
 LedgerFrames read_ledger_frames(const ReadingIndex& index, Processing processing, TrainId train) {
   const fs::path path = find_table(index, processing, train);
   const auto lock = hdf5::lock();
@@ -65,13 +69,14 @@ LedgerFrames read_ledger_frames(const ReadingIndex& index, Processing processing
   const std::string further = index.manifest ? index.manifest->source_name : "";
   const Handle ledger(H5Gopen2(sources, ledger_source_of(further).c_str(), H5P_DEFAULT));
   const Handle results(H5Gopen2(sources, results_source_of(further).c_str(), H5P_DEFAULT));
-  const std::vector trains = read_line<std::uint64_t>(ledger, "trainId");
-  const std::vector counts = read_line<std::uint32_t>(ledger, "frames");
-  LedgerFrames found;
-  for (std::size_t row = 0; row < std::min(trains.size(), counts.size()); ++row) {
-    found.counts[TrainId{trains[row]}] = counts[row];
-  }
-  if (!found.counts.contains(train)) {
+  LedgerFrames found{.counts = read_line<std::uint32_t>(ledger, "frames")};
+  const Handle ids(H5Dopen2(ledger, "trainId", H5P_DEFAULT));
+  const auto id_at = [&](hsize_t row) {
+    return TrainId{hdf5::read_row<std::uint64_t>(ids, row).at(0)};
+  };
+  if (!found.counts.empty()) found.first = id_at(0);
+  if (found.counts.size() > 1) found.step = std::max<std::uint64_t>(1, id_at(1) - found.first);
+  if (!found.count_of(train)) {
     throw std::runtime_error(fmt::format("{} lacks train {}", path.string(), raw(train)));
   }
   if (checked(H5Lexists(results, "frames", H5P_DEFAULT)) != 0) {

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "files/reading/reading_index.h"
@@ -9,8 +10,12 @@ namespace trainline {
 
 // What one DA02 file of a fetched folder says of its trains' frames.
 struct LedgerFrames {
-  std::map<TrainId, std::uint32_t> counts;  // How many each module has stored.
-  std::vector<std::uint32_t> pulses;        // Of a whole train. None in runs of 0.2.0 and 0.1.0.
+  TrainId first{};
+  std::uint64_t step = 1;
+  std::vector<std::uint32_t> counts;  // By row: how many each module has stored.
+  std::vector<std::uint32_t> pulses;  // Of a whole train. None in runs of 0.2.0 and 0.1.0.
+
+  [[nodiscard]] std::optional<std::uint32_t> count_of(TrainId train) const;
 };
 
 // Of the file that has `train`. Throws std::runtime_error if that is missing or damaged.

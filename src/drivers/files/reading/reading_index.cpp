@@ -11,6 +11,7 @@
 #include "catalog/run_folder_name.h"
 #include "files/folders/replacement.h"
 #include "files/hdf5.h"
+#include "files/reading/ledger_trains.h"
 
 namespace trainline {
 namespace {
@@ -64,6 +65,7 @@ void ReadingIndex::read() {
 
 void ReadingIndex::add_listed(const std::map<std::uint32_t, Files>& present) {
   modules = manifest->selection.modules;
+  if (modules.empty()) return add_from_tables();
   for (const Manifest::Batch* batch : manifest->all(Manifest::Batch::Kind::frames)) {
     const std::string which = fmt::format("trains {} to {}", raw(batch->first), raw(batch->last));
     if (!batch->files) {
@@ -80,6 +82,21 @@ void ReadingIndex::add_listed(const std::map<std::uint32_t, Files>& present) {
     }
   }
   if (manifest->complete && gaps.empty()) note_unlisted(present);
+}
+
+void ReadingIndex::add_from_tables() {
+  files.emplace_back();
+  for (const Manifest::Batch* batch : manifest->all(Manifest::Batch::Kind::tables)) {
+    const FileSum* file = ledger_file_in(*batch, run);
+    if (file == nullptr && !manifest->ended) return;
+    try {
+      if (file == nullptr) throw std::runtime_error("it has not been written");
+      add_saved_trains(folder, *file, manifest->source_name, 0, trains);
+    } catch (const std::runtime_error& error) {
+      gaps.push_back(fmt::format("the ledger of trains {} to {} ({})", raw(batch->first),
+                                 raw(batch->last), error.what()));
+    }
+  }
 }
 
 // A manifest with no checksums can be damaged and still make sense.

@@ -36,6 +36,7 @@ class ReadingIndex {
  private:
   void read();
   void add_listed(const std::map<std::uint32_t, Files>& present);
+  void add_from_tables();  // For a folder that was fetched without frames.
   void note_unlisted(const std::map<std::uint32_t, Files>& present);
   [[nodiscard]] std::vector<TrainId> trains_in(const FileSum& file);
   // False unless the batch has every train of its range, and its files are all there.

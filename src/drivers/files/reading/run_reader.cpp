@@ -8,6 +8,7 @@
 #include "files/layout/constants_files.h"
 #include "files/layout/plain_frames.h"
 #include "files/names.h"
+#include "files/reading/ledger_trains.h"
 #include "files/store/stretches.h"
 #include "processing/reading/train_decoder.h"
 
@@ -35,7 +36,11 @@ std::vector<Chunk> read_chunks(const fs::path& path, const RecordEntry& record) 
 
 RunReader::RunReader(const fs::path& folder, RunId track) : index_(folder, track) {
   if (index_.manifest) conversion_ = index_.manifest->conversion;
-  if (index_.files.empty()) return;
+  if (index_.files.empty() || index_.files.back().empty()) {
+    if (!index_.manifest) return;
+    processing_ = processing_by_ledger(index_.folder, *index_.manifest).value_or(processing_);
+    return;
+  }
   const auto& [module, file] = *index_.files.back().begin();  // A fetch replaces the oldest first.
   learn_settings(module, file);
 }
@@ -137,8 +142,8 @@ RunReader::Train RunReader::locate(TrainId train, std::span<const unsigned> modu
 
 std::pair<std::uint32_t, std::vector<std::uint32_t>> RunReader::frames_by_ledger(TrainId train) {
   const std::scoped_lock lock(mutex_);
-  if (!ledger_.counts.contains(train)) ledger_ = read_ledger_frames(index_, processing_, train);
-  return {ledger_.counts.at(train), ledger_.pulses};
+  if (!ledger_.count_of(train)) ledger_ = read_ledger_frames(index_, processing_, train);
+  return {ledger_.count_of(train).value(), ledger_.pulses};
 }
 
 // A reader that has come from the train before will most likely want the same of the next.
