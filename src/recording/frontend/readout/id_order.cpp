@@ -176,7 +176,9 @@ std::optional<std::strong_ordering> IdOrder::against_stride(const Seen& train) c
 }
 
 bool IdOrder::is_steady() const {
-  return strides_kept_ >= (stride_ > detector_.beat.period * 3 / 2 ? kEnoughSlowStrides : 1);
+  const Duration period = detector_.beat.period;
+  const bool is_slow = stride_ > period + period / kSteadyToPace;
+  return strides_kept_ >= (is_slow ? kEnoughSlowStrides : 1);
 }
 
 // A wrong ID takes the place of the right one, so it counts as a trigger too.
