@@ -1,6 +1,6 @@
 # Slow and single triggers made trains late, or cost them
 
-**Found by** the simulator (known issues 2.139 and 2.140). Of `--blocks --triggers` 6,000,000 to 6,030,000, 1,195 seeds have neither IDs nor timestamps, and 46 of those failed. Of the first 8,000, two with IDs failed too.
+**Found by** the simulator (known issues 2.139 and 2.140). Of `--blocks --triggers` 6,000,000 to 6,030,000, 1,195 seeds have neither IDs nor timestamps, and 46 of those failed. Of the first 8,000, two with IDs failed too. They are sorted here by their stories, and were not all traced.
 
 | Cause | Seeds | Fix |
 |---|---|---|
