@@ -11,13 +11,6 @@ namespace trainline {
 
 inline constexpr std::uint64_t kPiecePaddingBytes = 4096;  // Each piece is written as whole pages.
 
-// The trains of a block share their piece's padding, but each has rows in the file's indexes.
-constexpr double padding_per_train(std::uint32_t block_trains) {
-  constexpr double kRowBytes = 96;
-  return block_trains <= 1 ? kPiecePaddingBytes
-                           : 1.0 * kPiecePaddingBytes / block_trains + kRowBytes;
-}
-
 // No piece of the run is larger.
 std::size_t largest_piece(const RunSettings& settings);
 

@@ -11,6 +11,7 @@
 #include "config/addresses.h"
 #include "processing/piece.h"
 #include "protocol/closing_room.h"
+#include "protocol/piece_padding.h"
 #include "storage/labels.h"
 
 namespace trainline {
@@ -112,7 +113,8 @@ double bytes_to_come(const Config& config, const Run& run, unsigned node, unsign
   const std::uint64_t piece_bytes =
       saved == 0 ? settings.fragment_bytes() : run.stored_bytes / saved / modules;
   return kTrainsMayGrow * pieces * static_cast<double>(trains) *
-         (static_cast<double>(piece_bytes) + padding_per_train(settings.cell_trains()));
+         (static_cast<double>(piece_bytes) +
+          padding_per_train(expected_block_trains(settings, &run)));
 }
 
 RoomUse use_of(const Catalog& catalog, const PieceKey& key, bool is_salvaged) {

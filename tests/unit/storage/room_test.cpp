@@ -35,6 +35,12 @@ TEST(Room, TrainsOfABlockShareTheirPadding) {
   run.settings.redundancy = false;
   run.settings.block_trains = 64;
   EXPECT_NEAR(bytes_to_come({}, run, 0, 1) / 1e6, 300, 50);
+
+  // Triggers that come far slower than configured give a block each.
+  for (TrainId train = run.first; train < run.first + 32; train = train + 1) {
+    run.verdicts[train] = {.train = train, .outcome = Outcome::complete};
+  }
+  EXPECT_NEAR(bytes_to_come({}, run, 0, 1) / 1e6, 4700, 100);
 }
 
 TEST(Room, EachUseLeavesSomeToThoseThatMatterMore) {

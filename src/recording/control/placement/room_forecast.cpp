@@ -12,6 +12,7 @@
 #include "config/addresses.h"
 #include "control/placement/last_trains.h"
 #include "protocol/closing_room.h"
+#include "protocol/piece_padding.h"
 
 namespace trainline {
 namespace {
@@ -70,7 +71,10 @@ double source_footprint(const RunSettings& rule, StorageSet nodes, const SourceS
   const unsigned copies = 1 + tolerance_on(rule, nodes).any;
   const unsigned trains_per_file =
       std::max(1U, rule.trains_per_file / trains_per_due(rule, source));
-  return copies * (bytes + padding_per_train(rule.cell_trains() / trains_per_due(rule, source)) +
+  const double block_trains =
+      track != nullptr ? expected_block_trains(track->settings, track)
+                       : expected_block_trains(rule, nullptr) / trains_per_due(rule, source);
+  return copies * (bytes + padding_per_train(block_trains) +
                    kIndexBytesPerFrame * static_cast<double>(source.arrays.size())) +
          (copies + nodes.size()) * kBytesPerFile / trains_per_file;
 }
@@ -218,7 +222,8 @@ double expected_piece_size(const Catalog& catalog, const RunSettings& settings, 
 
 double expected_piece_footprint(const Catalog& catalog, const RunSettings& settings,
                                 const Run* run) {
-  return expected_piece_size(catalog, settings, run) + padding_per_train(settings.cell_trains()) +
+  return expected_piece_size(catalog, settings, run) +
+         padding_per_train(expected_block_trains(settings, run)) +
          kIndexBytesPerFrame * settings.frames() + 2 * kBytesPerFile / settings.trains_per_file;
 }
 
