@@ -183,11 +183,11 @@ note_failures() {
 }
 
 # run_pytest FOLDER [PYTEST_OPTION...]
-# Most tests run a small hall, which mostly waits for the beam and averages half a core. Those that
+# Most tests run a small hall, which mostly waits for the beam and averages under a core. Those that
 # are marked `alone` follow, one at a time.
 run_pytest() {
   local pytest=(build/venv/bin/python -m pytest -ra --timeout 1200) together=0 alone=0
-  "${pytest[@]}" -m "not alone" -n "$(($(nproc) / 2 + 1))" --dist worksteal "$@" || together=$?
+  "${pytest[@]}" -m "not alone" -n "$(($(nproc) * 2 / 3 + 1))" --dist worksteal "$@" || together=$?
   "${pytest[@]}" -m alone "$@" -n 1 || alone=$?
   [[ $together:$alone =~ ^(0:0|0:5|5:0)$ ]] # With 5, pytest says that it selected no test.
 }
