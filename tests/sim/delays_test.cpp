@@ -148,6 +148,26 @@ TEST_P(Delays, ASlowDiskIsNamed) {
   EXPECT_EQ(delay.cause, DelayCause::disk);
 }
 
+TEST_P(Delays, ASlowStorageNodeThatHasGoneIsNoLongerCalledSlow) {
+  open_hall();
+  const NodeId node = storage_node(GetParam() % 4);
+  const auto& run = start(3 * kTrains);
+  until_trigger(run.first + 15);
+  const Fault limp = narrow({node}, 300ms);
+  until([&] { return warnings(Role::control).find("cannot take its share") != std::string::npos; });
+  const Fault loss = power_off(*hall, node);
+  const WallTime gone = world.wall();
+  until_trigger(run.last.value());
+  EXPECT_THAT(warnings(Role::control), testing::Not(HasSubstr("slow link")));
+  EXPECT_FALSE(run.phases.delays.empty());
+  for (const Delay& delay : run.phases.delays) {
+    EXPECT_LT(delay.until - gone, 10s) << present_text(delay);
+  }
+  limp.heal();
+  loss.heal();
+  rest();
+}
+
 TEST_P(Delays, APausingBuilderOrFrontEndIsNamed) {
   open_hall();
   for (const NodeId node : {builder_node(GetParam() % 4), frontend_node(GetParam() % 4)}) {

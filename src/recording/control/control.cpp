@@ -1,6 +1,6 @@
 #include "control/control.h"
 #include "catalog/ledger_row.h"
-#include "catalog/limping.h"
+#include "catalog/places.h"
 #include "catalog/run_sums.h"
 #include "catalog/trigger_time.h"
 #include "control/placement/exposure.h"
@@ -214,7 +214,7 @@ void Control::describe(nlohmann::json& status) {
     }
     if (roster_.is_current()) describe_exposure(catalog, view_, status, warnings);
     // Such a node says so itself, but its answer may not get through.
-    for (const auto& [node, limp] : limping_nodes(catalog, view_.hall_time())) {
+    for (const auto& [node, limp] : delays_.limping()) {
       warnings.push_back(fmt::format("{} cannot take its share, because of a {}",
                                      node_name(storage_node(node)), limp_name(limp)));
     }

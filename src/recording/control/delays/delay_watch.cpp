@@ -233,11 +233,17 @@ Observations::ByPhase DelayWatch::longest_since(WallTime from) const {
   return all.longest;
 }
 
+std::map<std::uint8_t, Limp> DelayWatch::limping() const {
+  auto nodes = limping_nodes(keeper_.catalog(), view_.hall_time());
+  std::erase_if(nodes, [this](const auto& it) { return !host_.linked(storage_node(it.first)); });
+  return nodes;
+}
+
 void DelayWatch::follow_limps() {
   const WallTime now = view_.hall_time();
-  const auto limping = limping_nodes(keeper_.catalog(), now);
-  std::erase_if(limping_since_, [&](const auto& it) { return !limping.contains(it.first); });
-  for (const unsigned node : limping | std::views::keys) limping_since_.try_emplace(node, now);
+  const auto slow = limping();
+  std::erase_if(limping_since_, [&](const auto& it) { return !slow.contains(it.first); });
+  for (const unsigned node : slow | std::views::keys) limping_since_.try_emplace(node, now);
 }
 
 // Trains were late all along, and each third of the time had slower ones than the one before.
@@ -263,7 +269,7 @@ bool DelayWatch::is_aftermath(const Delay& late) const {
 std::vector<Delay> DelayWatch::present() const {
   std::vector<Delay> delays = delays_;
   if (keeper_.catalog().open_runs().empty()) return delays;
-  for (const auto& [node, limp] : limping_nodes(keeper_.catalog(), view_.hall_time())) {
+  for (const auto& [node, limp] : limping()) {
     if (std::ranges::count(delays_, storage_node(node), &Delay::node) != 0) continue;
     const auto since = limping_since_.find(node);
     if (since == limping_since_.end()) continue;
@@ -299,10 +305,10 @@ void DelayWatch::note_in_runs() {
 
 void DelayWatch::describe(nlohmann::json& status, std::vector<std::string>& warnings) const {
   status["delays"] = nlohmann::json::array();
-  const auto limping = limping_nodes(keeper_.catalog(), view_.hall_time());
+  const auto slow = limping();
   for (const Delay& delay : present()) {
     const bool has_own_warning =
-        delay.node.role == Role::storage && limping.contains(delay.node.index) && !delay.is_shared;
+        delay.node.role == Role::storage && slow.contains(delay.node.index) && !delay.is_shared;
     if (!has_own_warning) warnings.push_back(present_text(delay));
     status["delays"].push_back({{"phase", name_of(delay.phase)},
                                 {"node", node_name(delay.node)},

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <deque>
 #include <map>
 #include <optional>
@@ -25,6 +26,9 @@ class DelayWatch {
   void on_saved(const TrainTimes& times, const TrainWaits& waits);
   void on_tick(bool coordinates);
 
+  // The storage nodes that cannot take their share. One that has gone stays so in the table, but is
+  // left out here: it holds up no train any more.
+  [[nodiscard]] std::map<std::uint8_t, Limp> limping() const;
   // Adds the delays that go on.
   void describe(nlohmann::json& status, std::vector<std::string>& warnings) const;
 
