@@ -109,15 +109,15 @@ The last column is inferred from the phases. Control nodes computed 0.16 to 0.33
 
 1. **No train was lost or partial, and the last verdict came within 1.11 times the limit.** Entering a builder now takes W at every load, where it took 2 W. What is left is the wait for storage's links.
 2. **Insurance no longer feeds an overload.** At 120%, front-ends sent each byte once, and the hall took 9 extra attempts.
-3. **Builders hardly take sound nodes for silent.** In A's logs, 2 of 945 parkings were for silence. But round trips were half as long as in the last table, and the median lag was 0.05 s or less. So [the lag](lag.md) is still not shown to work on the deepest queues.
+3. **Builders hardly take sound nodes for silent.** Of the 945 lines on parking in A's logs, 2 name silence. But round trips were half as long as in the last table, and the median lag was 0.05 s or less. So [the lag](lag.md) is still not shown to work on the deepest queues.
 
 ## What stands in the way
 
 **The healthy p99: storage machines that slow down for some seconds.** In A, the three nodes that took least, 0.6 to 0.7 Gbit/s against a median of 1.46, were losing 0.9 to 1.3 cores to their hosts, against 0.25.
-Such nodes come and go: the hall named eight. Each is relieved, rests and is tried again, and the others take up to 2.2 Gbit/s meanwhile. Each of the five slowest trains had pieces parked on two to seven nodes, and four of them needed 4.6 to 6.8 s after their last fragment.
+Such nodes come and go: the hall named at least eight. Each is relieved, rests and is tried again, and the others take up to 2.2 Gbit/s meanwhile. Each of the five slowest trains had pieces parked on two to seven nodes, and four of them needed 4.6 to 6.8 s after their last fragment.
 A relieved node takes next to nothing for up to 20 s, though it had 40% to 85% of the others' speed when it was relieved. Letting it keep that part is the next thing to try.
 
-**Slow builders** made the slowest trains of B, which needed 9.5 s to enter. Each newcomer that raced them withdrew within 0.3 s. C's slowest train lost 5.5 s with the builder that was cut off.
+**Slow builders** made the slowest trains of B, which needed 9.5 s to enter. In the two traces that I read, each newcomer that raced them withdrew within 0.3 s. C's slowest train lost 5.5 s with the builder that was cut off.
 
 **A steady 90% through the faults.** Without two nodes, the median storage link carried 1.68 Gbit/s in C, and 1.66 in D. That is what plain TCP gave it at best. So there is nothing to spare for a slow node.
 
@@ -130,7 +130,7 @@ A relieved node takes next to nothing for up to 20 s, though it had 40% to 85% o
 | Until sealed; gathered (s) | 15; 21 | 28; 34 | 47; 76 |
 | Nodes that took in over 1 Gbit/s, in each 4 s | 50, 40, 14, 3, 2 | 47, 41, 37, 28, 19, 12, 5, 11, 2 | 29, 25, 26, 11, 9, 7, 7, 7, 5, 1, 1, 1, then 21 and fewer |
 
-So the bytes alone need 1.7 to 3.2 W, and the tail about doubles that. In D, one node worked alone for 12 s, and gathering began only after it.
+So the bytes alone need 1.7 to 3.2 W, and the tails make that two or three times as long. In D, one node worked alone for 12 s, and gathering began only after it.
 
 **The dark run.** Its ten trains need 2.0 and 2.5 W to be saved, and the constants another 4 and 9 s. With three trains it was usable after 1.8 to 3.0 W. Neither part was traced. These were each hall's first trains.
 
