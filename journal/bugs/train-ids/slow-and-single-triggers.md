@@ -14,6 +14,8 @@ The first fix showed a fourth cause. After single shots the pace is too long, so
 
 **Left** (2.111). A module's last train before a pause is held up by more than a trigger. Its packets are then those of a module that has missed one. Only the others' silence tells the two apart, and their own packets may be held up. So its frames are kept apart, which is the safe mistake.
 
-A late train still waits up to two fifths of `buffer_s` for its module to catch up (2.139).
+A late train still waits up to two fifths of `buffer_s` for its module to catch up (2.139). With the facility's IDs, the first train after a steady rate rises waits for the next, as it may be of a spurious trigger. Below a few hertz, or before a pause, that takes over half a second.
+
+Of 50,001 new seeds from 7,000,000, 20 fail: 16 keep a module apart whose hold-up met a pause or single shots, and 4 have that wait. None mixes triggers or has a wrong time. Before, 18 of 8,001 failed.
 
 **Tests.** `tests/unit/frontend/slow_triggers_test.cpp`.
