@@ -275,7 +275,7 @@ void Frontend::forget_closed(CatalogChange change) {
 }
 
 void Frontend::fill(Report& report) {
-  report.trains = readout_.unannounced();  // What it knows of single trains overrules this.
+  report.trains = readout_.unread();  // What it knows of single trains overrules this.
   for (const auto& [train, fault] : readout_.absent_trains()) {
     add_train(report.trains, train, fault.reason);
     if (fault.lost_packets != 0) report.frontend.lost_packets[train] = fault.lost_packets;

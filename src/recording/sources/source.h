@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/gain_mode.h"
@@ -122,6 +123,9 @@ struct SourceState {
   std::optional<TrainId> delivered_through;
   bool behind = false;    // It will soon have to skip trains.
   bool shedding = false;  // It has lately skipped trains, as the other modules' sources do.
+  // The first and the last of each stretch that it has lately skipped so. The intake is not told of
+  // them, since with fast trains that alone could take all of the front-end's time.
+  std::vector<std::pair<TrainId, TrainId>> shed;
   bool stalled = false;
   bool has_backlog = false;  // It has data that it has not looked at yet.
   // For hardware that gives its own train IDs: why a train that is due has not come.

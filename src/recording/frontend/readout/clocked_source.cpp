@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace trainline {
 
@@ -57,6 +58,7 @@ SourceState ClockedSource::state() {
   return {.delivered_through = through,
           .behind = lag_ > 1 && lag_ * 5 > detector_.slots() * 2,
           .shedding = shedding(),
+          .shed = shed_,
           .stalled = reading_ && host_.now() - reading_->since > detector_.buffer};
 }
 
@@ -72,11 +74,7 @@ void ClockedSource::read_next() {
   while (orders.size() < group_.trains()) {
     const std::optional<Order> order = next_train(due);
     if (!order) break;
-    if (shedding() && order->train < shed_before_) {
-      intake_->skip_train(order->train);
-    } else {
-      orders.push_back(*order);
-    }
+    orders.push_back(*order);
   }
   lag_ = orders.empty() ? 0 : (due - orders.front().train) / detector_.beat.step;
   if (orders.empty()) {
@@ -108,11 +106,22 @@ void ClockedSource::move_cursors(TrainId newest) {
       shed_at_ = host_.now();
       shed_before_ = common;
     }
+    if (!was_interrupted) shed_to_common_train(window, next);
     for (; !was_interrupted && window.contains(next) && next < oldest; next = next + step) {
       if (demand_->lacks({window.run, next})) intake_->skip_train(next);
     }
     next = std::max({std::min(next, newest + step), window.first, oldest});
+    shed_to_common_train(window, next);
   }
+}
+
+void ClockedSource::shed_to_common_train(const Demand::Window& window, TrainId& next) {
+  constexpr std::size_t kMostRecalled = 256;  // There is about one in each `buffer_s`.
+  if (!shedding() || !window.contains(next) || next >= shed_before_) return;
+  const std::uint64_t step = detector_.beat.step;
+  const TrainId last = next + (std::min(shed_before_ - 1, window.last) - next) / step * step;
+  if (shed_.size() == kMostRecalled) shed_.erase(shed_.begin());
+  shed_.emplace_back(std::exchange(next, last + step), last);
 }
 
 std::optional<ClockedSource::Order> ClockedSource::next_train(TrainId newest) {

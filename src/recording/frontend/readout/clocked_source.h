@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "frontend/readout/readout_group.h"
@@ -39,6 +40,7 @@ class ClockedSource final : public Source {
 
   void read_next();
   void move_cursors(TrainId newest);
+  void shed_to_common_train(const Demand::Window& window, TrainId& next);
   std::optional<Order> next_train(TrainId newest);
   std::optional<Order> next_sample();
   void begin(std::vector<Order> orders);
@@ -63,6 +65,7 @@ class ClockedSource final : public Source {
   Duration wall_lead_{};   // Of the wall clock over the time in which this process has run.
   Instant shed_at_{};
   TrainId shed_before_{};
+  std::vector<std::pair<TrainId, TrainId>> shed_;  // As in SourceState.
 };
 
 }  // namespace trainline

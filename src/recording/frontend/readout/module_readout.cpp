@@ -148,15 +148,16 @@ ReadoutFault ModuleReadout::why_absent(TrainKey train) const {
   if (series_) return series_->why_absent(train);
   if (shedding()) return {Reason::overload};
   if (auto fault = numbering_->shown_fault(train.train)) return *fault;
-  for (const TrainSpan& span : unannounced()) {
+  for (const TrainSpan& span : unread()) {
     if (span.first <= train.train && train.train <= span.last) return {span.dropped};
   }
   return numbering_->likely_fault(train);
 }
 
-std::vector<TrainSpan> ModuleReadout::unannounced() const {
+std::vector<TrainSpan> ModuleReadout::unread() const {
   std::vector<TrainSpan> spans;
   if (series_) return spans;
+  for (const auto& [first, last] : state_.shed) spans.push_back({first, last, Reason::overload});
   TrainId known_through = numbering_->started_after();
   for (const auto& [id, open] : runs_) {
     const Run* run = catalog_.find(id);

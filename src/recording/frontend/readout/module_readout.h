@@ -50,8 +50,9 @@ class ModuleReadout {
   [[nodiscard]] std::set<TrainKey> on_their_way() const { return packer_.on_their_way(); }
   // Why a train that has passed is not in the buffer.
   [[nodiscard]] ReadoutFault why_absent(TrainKey train) const;
-  // The trains that came while this front-end was up, but had yet to hear of their run.
-  [[nodiscard]] std::vector<TrainSpan> unannounced() const;
+  // The trains that came while this front-end was up, but had yet to hear of their run, and those
+  // that its source has shed.
+  [[nodiscard]] std::vector<TrainSpan> unread() const;
   // The same for each train that is overdue and has no verdict, if nobody has asked for it.
   [[nodiscard]] std::vector<std::pair<TrainId, ReadoutFault>> absent_trains();
   [[nodiscard]] WhyGone account_of(const ReadoutFault& fault) const {
