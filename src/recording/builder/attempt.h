@@ -44,8 +44,8 @@ struct PullKey {
 // first verdict.
 //
 // attempt.cpp has its phases, attempt_intake.cpp what it does with each module's fragment,
-// attempt_choice.cpp which frames it pulls, and attempt_claims.cpp its timeouts and what it
-// promises.
+// attempt_choice.cpp which frames it pulls, attempt_claims.cpp its timeouts and what it promises,
+// and attempt_verdict.cpp what its pieces and its verdict say of each train.
 class Attempt {
  public:
   // What the builder's other attempts show.
@@ -90,7 +90,7 @@ class Attempt {
   [[nodiscard]] Pull pull_for(unsigned module, const Grant<PullKey>& grant) const;
   // `is_new`: the link to that front-end is younger than the train.
   void on_lack(unsigned module, const Lack& lack, bool is_new);
-  void on_later(unsigned module) { delayed_.insert(module); }
+  void on_later(unsigned module);
   // The front-ends are short of room because this module keeps the builder's memory full.
   void on_straggler(unsigned module) { stragglers_.insert(module); }
   // It waits no longer for this front-end, which is silent.
@@ -271,6 +271,7 @@ class Attempt {
   std::shared_ptr<Delivery> delivery_;
   // By train, from `storing` on. Null for one that no module has.
   std::vector<std::shared_ptr<const Findings>> findings_;
+  std::vector<std::shared_ptr<const Findings>> with_stages_;  // Those that stages were given.
   bool disowned_ = false;
   std::optional<Shortlist> shortlist_;  // If the run chooses frames.
   std::optional<Grounds> grounds_;      // From the first choice on.
@@ -285,6 +286,7 @@ class Attempt {
   ModuleSet whole_;
   ModuleSet lacking_;
 
+  ModuleSet asked_;       // Of `asking_`: a claim has asked, and no answer has come yet.
   ModuleSet pressed_;     // Their front-ends are short of room.
   ModuleSet delayed_;     // Their front-ends have said "later".
   ModuleSet overflowed_;  // Their front-ends could not keep the fragment.

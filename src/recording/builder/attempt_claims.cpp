@@ -169,11 +169,13 @@ std::vector<Claim> Attempt::renew_claims(Duration finish, bool is_queued) {
   for (unsigned module = 0; module < shape_.modules; ++module) {
     Claim& claim = all[module];
     claim.assignment = intakes_[module].assignment;
+    claim.is_repeat = !asking_.contains(module) || asked_.contains(module);
     if (asking.contains(module)) claim.need = Claim::Need::asking;
     if (deaf.contains(module)) claim.need = Claim::Need::unheard;
     if (whole_.contains(module)) claim.need = Claim::Need::held;
     if (lacking_.contains(module)) claim.need = Claim::Need::lacking;
   }
+  asked_ = asking_;
   return all;
 }
 

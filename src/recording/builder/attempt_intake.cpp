@@ -18,6 +18,7 @@ constexpr std::array kNotKept{Reason::overload,     Reason::not_read_out,
 
 void Attempt::on_offer(unsigned module, const Offer& offer) {
   stopwatch_.offered_by(module);
+  asked_.erase(module);
   if (offer.pressed) pressed_.insert(module);
   if (offer.summary != intakes_[module].summary) {
     intakes_[module].may_have_changed = true;
@@ -200,6 +201,11 @@ void Attempt::note_absence(unsigned module, const BlockGap& gap, bool is_new,
   if (2 * not_kept > trains()) overflowed_.insert(module);
 }
 
+void Attempt::on_later(unsigned module) {
+  delayed_.insert(module);
+  asked_.erase(module);
+}
+
 void Attempt::spare(unsigned module) {
   if (!unsettled().contains(module)) return;
   do_without(module, Reason::frontend_silent);
@@ -241,6 +247,7 @@ void Attempt::stop_pulling(unsigned module) {
 void Attempt::ask_again(unsigned module) {
   stop_pulling(module);
   asking_.insert(module);
+  asked_.erase(module);
   asked_again_after_ = now() - started_;
 }
 

@@ -36,6 +36,10 @@ class BlockAssembly {
   // `decided` is by offset, and null for the trains that the module lacks.
   void keep_chosen(unsigned module, std::span<const FrameResults* const> decided);
 
+  // From now on it has only its pieces. A block may wait long for storage, and what is known of its
+  // trains lies in thousands of small allocations, which the next block can then use.
+  void forget_trains() { trains_ = decltype(trains_)(); }
+
   [[nodiscard]] Assembly& train(std::uint32_t offset) const { return *trains_.at(offset); }
   // One, unless a tuning begins inside the block.
   [[nodiscard]] std::vector<const Recipe*> recipes() const;

@@ -14,7 +14,7 @@ constexpr Duration kAveragedOver = 600ms;
 constexpr double kSaturated = 0.8;
 constexpr double kRelieved = 0.5;
 constexpr double kHarmlessLine = 64;  // In trains,
-constexpr double kShortestLine = 8;   // and in attempts.
+constexpr double kShortestLine = 3;   // and in attempts. Each of those is claimed in every round.
 // Of the places that stored trains leave, this share is not filled again, so that the line shrinks.
 constexpr double kNotRefilled = 0.25;
 

@@ -51,8 +51,7 @@ void Frontend::on_message(NodeId from, const Message& message, const Bytes& payl
   dispatcher_.heard_from(builder);
   std::visit(Overloaded{[&](const Pull& pull) { receive(builder, pull); },
                         [&](const Claims& claims) {
-                          buffer_.reach().note_claims(builder, claims);
-                          dispatcher_.on_quote(builder, claims.quote);
+                          dispatcher_.on_claims(builder, claims);
                           for (const Claim& claim : claims.claims) receive(builder, claim);
                         },
                         [&](const Decline& decline) { dispatcher_.on_decline(builder, decline); },

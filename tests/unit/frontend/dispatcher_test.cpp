@@ -53,7 +53,7 @@ class DispatcherScript : public testing::Test, private Host {
   void quote(unsigned builder, const Quote& quote) {
     print(fmt::format("builder-{} quotes {} trains of {} s", builder, quote.backlog,
                       to_seconds(quote.train_time.value_or(0s))));
-    dispatcher.on_quote(builder, quote);
+    dispatcher.on_claims(builder, {quote});
   }
 
   // The builder renews this claim until it makes another on the train, or falls silent.
@@ -123,7 +123,7 @@ class DispatcherScript : public testing::Test, private Host {
     }
   }
   void renew(unsigned builder, const Claim& claim) {
-    dispatcher.on_quote(builder, {.backlog = claim.stage == Stage::pulling ? 1.F : 0.F});
+    dispatcher.on_claims(builder, {{.backlog = claim.stage == Stage::pulling ? 1.F : 0.F}});
     dispatcher.on_claim(builder, claim, buffer.expect(claim.train));
   }
   void print(const std::string& line) const {

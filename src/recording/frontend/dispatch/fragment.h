@@ -29,6 +29,7 @@ struct Claimant {
   bool superseded = false;  // A stored attempt has more modules, or as many and has overtaken it.
   bool pulled = false;      // It has been sent some of the fragment.
   std::size_t pulled_through = 0;  // In its stream, which may have only some of the frames.
+  bool has_offer = false;          // In answer to a claim.
   bool asked = false;              // Since its last claim, whether the train is still open.
   bool outbid = false;  // It has been told that another attempt's verdict should go first.
 

@@ -47,6 +47,8 @@ void FragmentBuffer::expect_again(TrainKey block) {
 
 boost::container::small_vector<TrainKey, 2> FragmentBuffer::overlapping(TrainKey block) const {
   boost::container::small_vector<TrainKey, 2> found;
+  // Most questions are about a train that has only just come.
+  if (TrainKey{block.run, block.train} > newest_known_) return found;
   if (block.count == 0 && knows(block)) found.push_back(block);
   if (blocks_.empty()) return found;
   const Extent extent = extent_of(block);
@@ -208,6 +210,7 @@ Fragment& FragmentBuffer::add(TrainKey train) {
   Fragment& fragment = fragments_[train];
   fragment.since = host_.now();
   if (train.count != 0) blocks_.insert(train);
+  newest_known_ = std::max(newest_known_, extent_of(train).last());
   longest_block_ = std::max(longest_block_, train.count);
   index_.plan_look(train, fragment, Instant{});
   return fragment;

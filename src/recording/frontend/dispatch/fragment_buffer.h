@@ -122,6 +122,7 @@ class FragmentBuffer {
   std::set<TrainKey> blocks_;
   std::deque<std::weak_ptr<std::vector<ReadFrame>>> read_;  // Of those, the oldest first.
   std::uint32_t longest_block_ = 0;                         // Of all that there have been.
+  TrainKey newest_known_;                                   // Likewise, of their trains.
   FragmentIndex index_;
   std::uint64_t overflows_ = 0;
   Instant last_overflow_{};

@@ -23,6 +23,13 @@ void QuoteBoard::note(unsigned builder, const Quote& quote, Duration answer_time
   entry.quoted = host_.now();
   entry.offers = entry.quoted - entry.offered < answer_time ? std::min(entry.offers, 1U) : 0;
   entry.shunned_until = {};
+  // The offer of a block costs a builder far more than a message, even if it declines. One that has
+  // just been full would decline all but the first of a backlog's.
+  if (times_.block > 1 && quote.room == Quote::Room::none) {
+    entry.most_offers = 0;
+  } else if (entry.most_offers != UINT_MAX) {
+    ++entry.most_offers;
+  }
 }
 
 void QuoteBoard::note_decline(unsigned builder, const Quote& quote) {
@@ -117,6 +124,7 @@ std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragme
     }
     if (now < entry.resting_until || quote.room < needed) continue;
     any_answers = true;
+    if (is_fresh && offers >= entry.most_offers) continue;
     const Duration wait = time_for(quote.backlog);
     const Duration finish = wait + train_time;
     if (wait > times_.renewal && (is_copy || finish > keep)) continue;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <climits>
 #include <optional>
 #include <vector>
 
@@ -69,6 +70,8 @@ class QuoteBoard {
     Instant resting_until{};  // It has just declined.
     Instant shunned_until{};  // It is silent, and gets an offer only if there is nobody else.
     unsigned offers = 0;      // Since its quote.
+    // It has quoted room so many times since it last had none.
+    unsigned most_offers = UINT_MAX;
   };
 
   [[nodiscard]] Duration hoped_train_time(Duration keep) const;

@@ -29,7 +29,9 @@ struct Offer {
   };
   TrainKey train;
   Kind kind = Kind::build;
-  std::uint32_t size = 0;  // Of the fragment (processing/module/fragment.h).
+  // Of the fragment (processing/module/fragment.h). If it is 0, this is only a sign of life for an
+  // attempt that has the offer, and nothing after `summary` is set.
+  std::uint32_t size = 0;
   Duration keep{};         // How long the front-end can keep it once it is claimed.
   bool pressed = false;    // Most of the front-end's buffer is waiting to be pulled.
   Evidence evidence;       // Of the fragment's first train.
@@ -120,6 +122,8 @@ struct Claim {
   Duration finish{};          // Until it has those too. Zero if it has not measured its speed.
   Duration lease{};           // The claim lapses unless it is renewed within this time.
   bool awaits_disks = false;  // It queues for storage's disks, as any other attempt would.
+  // It has asked before, and still has any offer that came of that. A sign of life will do.
+  bool is_repeat = false;
 
   [[nodiscard]] unsigned modules() const { return whole + coming; }
   // At most it waits for front-ends that are late, or for a single slow one.
