@@ -19,9 +19,11 @@ BlockCounter::BlockCounter(Hall& hall)
 
 BlockCounter::~BlockCounter() { counts = nullptr; }
 
-double BlockCounter::of(NodeId node) const {
-  return static_cast<double>(blocks_.at(hall_.machine(node).slot));
+double BlockCounter::of(const Machine& machine) const {
+  return static_cast<double>(blocks_.at(machine.slot));
 }
+
+double BlockCounter::of(NodeId node) const { return of(hall_.machine(node)); }
 
 double BlockCounter::of(Role role) const {
   double sum = 0;

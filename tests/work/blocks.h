@@ -16,6 +16,7 @@ class BlockCounter {
   BlockCounter(const BlockCounter&) = delete;
   BlockCounter& operator=(const BlockCounter&) = delete;
 
+  [[nodiscard]] double of(const Machine& machine) const;
   [[nodiscard]] double of(NodeId node) const;
   [[nodiscard]] double of(Role role) const;
 

@@ -1,6 +1,7 @@
 """Gives all nodes of one role a single core, and records tiny trains at several rates.
 
 It prints how many complete trains were saved each second, after the first third of each run.
+The buffers hide an overload for some seconds, so a run should be several times longer than that.
 """
 
 import argparse
@@ -19,8 +20,8 @@ from ..rig.waiting import sleep_until
 from .scale.common import Table, started
 
 
-def _confine(hall: OwnHall, role: str) -> None:
-    core, *others = sorted(os.sched_getaffinity(0))
+def _confine(hall: OwnHall, role: str, core: int) -> None:
+    others = os.sched_getaffinity(0) - {core}
     slow = {hall.pids[node] for node in hall.spec.nodes(role)}
     for process in processes():
         with suppress(ProcessLookupError, FileNotFoundError):
@@ -35,7 +36,7 @@ def _measure(options: argparse.Namespace, rate: float) -> dict[str, float | str]
     spec = HallSpec(Shape(options.modules, 1, 32, 64), 3, 4, rate_hz=rate, trains_per_file=0)
     with started(spec, options.data_dir) as hall:
         hall.take_dark(64)
-        _confine(hall, options.role)
+        _confine(hall, options.role, options.core)
         run = hall.cli("run", "start", "--trains", round(rate * options.seconds)).one()
         began, third = run["first_trigger_at"], options.seconds / 3
 
@@ -60,6 +61,8 @@ def main() -> None:
     add("rates", type=float, nargs="+", help="trains a second")
     add("--modules", type=int, default=18, help="of one frame of 32 x 64 pixels (default: 18)")
     add("--seconds", type=float, default=15, help="length of each run (default: 15)")
+    cores = sorted(os.sched_getaffinity(0))
+    add("--core", type=int, choices=cores, default=cores[0], metavar="N", help="the role's core")
     add("--stall", type=float, default=0, help="pause storage for so long, under a third of a run")
     add("--data-dir", type=Path, default=Path(tempfile.gettempdir()), help="the disk to write to")
     options = parser.parse_args()
