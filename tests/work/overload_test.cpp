@@ -23,7 +23,8 @@ class SlowProcessors : public Script {
  protected:
   explicit SlowProcessors(const Costs& costs = kMeasuredCosts) : processors(costs) {}
 
-  // With `load` times the train rate that these nodes can carry. Returns the share of their capacity that is saved as complete trains.
+  // With `load` times the train rate that these nodes can carry. Returns the share of their
+  // capacity that is saved as complete trains.
   double overload(Role role, double load) {
     Hall& hall = open(processors.watching(two_kilohertz()));
     const auto& run = start(22 * kRate);
@@ -36,7 +37,8 @@ class SlowProcessors : public Script {
     const auto saved = static_cast<double>(run.tally.complete - before);
     const double share = saved / (8 * kRate / load);
     const double attempts = (processors.talk().begun - earlier.begun) / saved;
-    const double offers = (processors.talk().offered - earlier.offered) / saved / hall.config.detector.shape.modules;
+    const double offers =
+        (processors.talk().offered - earlier.offered) / saved / hall.config.detector.shape.modules;
     if (role == Role::builder) {
       EXPECT_TRUE(run.tables.back().relieved.empty()) << "storage was blamed";
       EXPECT_LT(attempts, 1.2) << "builders began what they then gave up";
@@ -45,8 +47,10 @@ class SlowProcessors : public Script {
     const TrainId normal = hall.config.detector.beat.train_at(world.wall() + 5s);
     until([&] { return run.all_decided(); });
 
-    fmt::print("saved {:.0f}% of capacity, with {:.2f} attempts and {:.1f} offers each; {} partial, {} lost\n", 100 * share, attempts, offers, run.tally.partial,
-               run.tally.lost);
+    fmt::print(
+        "saved {:.0f}% of capacity, with {:.2f} attempts and {:.1f} offers each; {} partial, {} "
+        "lost\n",
+        100 * share, attempts, offers, run.tally.partial, run.tally.lost);
     EXPECT_LT(share, 1.2) << "the processors were not the limit";
     EXPECT_LT(run.tally.partial, 13 * kRate / 50);
     for (TrainId train = normal; train <= *run.last && !HasFailure(); ++train) {
@@ -93,8 +97,12 @@ class SlowProtocol : public SlowProcessors {
 };
 
 TEST_P(OverloadedProcessors, OfBuildersShedWholeTrains) { EXPECT_GE(overload(Role::builder), 0.8); }
-TEST_P(OverloadedProcessors, OfStorageNodesStoreWhatTheyCan) { EXPECT_GE(overload(Role::storage), 0.8); }
-TEST_P(OverloadedProcessors, OfFrontendsShedWholeTrains) { EXPECT_GE(overload(Role::frontend), 0.8); }
+TEST_P(OverloadedProcessors, OfStorageNodesStoreWhatTheyCan) {
+  EXPECT_GE(overload(Role::storage), 0.8);
+}
+TEST_P(OverloadedProcessors, OfFrontendsShedWholeTrains) {
+  EXPECT_GE(overload(Role::frontend), 0.8);
+}
 
 // Storage then pulls only a few trains each time that the builder's loop comes round.
 TEST_P(SlowProcessors, OfABuilderWithAmpleMemoryFinishWhatTheyTakeIn) {

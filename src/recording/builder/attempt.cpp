@@ -181,9 +181,7 @@ void Attempt::advance_processing() {
   delivery_->close(whole_);
 }
 
-bool Attempt::awaits_stages() const {
-  return std::ranges::any_of(with_stages_, is_pending);
-}
+bool Attempt::awaits_stages() const { return std::ranges::any_of(with_stages_, is_pending); }
 
 void Attempt::advance_storing() {
   const Layout* layout = delivery_->stored();

@@ -18,11 +18,13 @@ constexpr Duration kTick = 20ms;
 constexpr Duration kStalledAfter = 3s;
 constexpr unsigned kStalledAfterTrains = 3;
 constexpr Duration kStalledFor = 10s;
-constexpr Duration kMostEarly = 5s;        // A clock that gives IDs from further ahead is wrong.
+constexpr Duration kMostEarly = 5s;  // A clock that gives IDs from further ahead is wrong.
 
 // The pieces on offer to one storage node. With more, a slow one spends its time on offers, which
 // describe every train of their blocks, and is taken for silent.
-std::size_t offer_window(const Config& config) { return std::max(64U, 512 / std::max(config.hall.block_trains, 1U)); }
+std::size_t offer_window(const Config& config) {
+  return std::max(64U, 512 / std::max(config.hall.block_trains, 1U));
+}
 
 // A front-end that cannot hear this builder goes on sending these, and serves no pull.
 bool is_unprompted(const Message& message) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-
 namespace trainline {
 
 void Answers::answer(unsigned builder, TrainKey train, Fragment& fragment) {
@@ -25,7 +24,8 @@ void Answers::answer(unsigned builder, TrainKey train, Fragment& fragment) {
 
 void Answers::answer_claim(unsigned builder, TrainKey train, Fragment& fragment) {
   const Claimant& asker = fragment.claimants.at(builder);
-  if (fragment.state != Fragment::State::present || must_yield(builder, fragment) || train.count == 0 || !asker.claim.is_repeat || !asker.has_offer) {
+  if (fragment.state != Fragment::State::present || must_yield(builder, fragment) ||
+      train.count == 0 || !asker.claim.is_repeat || !asker.has_offer) {
     answer(builder, train, fragment);
   } else if (!is_answer_under_way(peers_[builder])) {
     remind(builder, train, fragment);
@@ -35,14 +35,18 @@ void Answers::answer_claim(unsigned builder, TrainKey train, Fragment& fragment)
 // One answer shows a builder that it is heard, however many of its claims have crossed that.
 bool Answers::is_answer_under_way(const Peer& peer) const {
   const Duration age = host_.now() - peer.answered;
-  return age < times_.renewal / ScheduleTimes::kMargin || (peer.heard < peer.answered && age < times_.lease);
+  return age < times_.renewal / ScheduleTimes::kMargin ||
+         (peer.heard < peer.answered && age < times_.lease);
 }
 
 void Answers::remind(unsigned builder, TrainKey train, const Fragment& fragment) {
   if (must_yield(builder, fragment)) return host_.send(builder_node(builder), Later{train});
   if (train.count == 0) return send_offer(builder, train, fragment, Offer::Kind::answer);
   const EncodedFragment& stream = fragment.contents.stream();
-  send(builder, fragment, {.train = train, .kind = Offer::Kind::answer, .summary = {stream.summary_bytes(), stream.summary_crc()}});
+  send(builder, fragment,
+       {.train = train,
+        .kind = Offer::Kind::answer,
+        .summary = {stream.summary_bytes(), stream.summary_crc()}});
 }
 
 // A copy does not compete with the leader for a link that may be the reason for the wait.
@@ -52,7 +56,8 @@ bool Answers::must_yield(unsigned builder, const Fragment& fragment) const {
          (outlook_.pressed() || fragment.holders() == 0);
 }
 
-void Answers::send_offer(unsigned builder, TrainKey train, const Fragment& fragment, Offer::Kind kind) {
+void Answers::send_offer(unsigned builder, TrainKey train, const Fragment& fragment,
+                         Offer::Kind kind) {
   check(fragment.state == Fragment::State::present, "only a fragment that is present is offered");
   Offer offer{.train = train, .kind = kind, .keep = outlook_.longest_keep()};
   fragment.contents.describe(offer);

@@ -8,7 +8,9 @@ namespace trainline {
 
 // What a front-end tells builders of its fragments.
 //
-// An offer describes each train of its block, which is work for both ends. A node that is behind gets more questions, and must not fall further behind by them. So an attempt at a block gets the offer once, unless it asks anew, and after that only signs of life.
+// An offer describes each train of its block, which is work for both ends. A node that is behind
+// gets more questions, and must not fall further behind by them. So an attempt at a block gets the
+// offer once, unless it asks anew, and after that only signs of life.
 class Answers {
  public:
   Answers(Host& host, const Config& config, FragmentBuffer& buffer, const Outlook& outlook)

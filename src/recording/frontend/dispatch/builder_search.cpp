@@ -9,7 +9,6 @@
 #include <string>
 #include <utility>
 
-
 namespace trainline {
 namespace {
 
@@ -75,7 +74,18 @@ std::string shortcomings(const Host& host, const Fragment& fragment, const Rival
 }  // namespace
 
 BuilderSearch::BuilderSearch(Host& host, const Config& config, const Parts& parts)
-    : host_(host), times_(config), patience_(config.recovery.patience), modules_(config.detector.shape.modules), buffer_(parts.buffer), log_(parts.log), board_(parts.board), pace_(parts.pace), outlook_(parts.outlook), chooser_(parts.chooser), claims_(parts.claims), answers_(parts.answers) {}
+    : host_(host),
+      times_(config),
+      patience_(config.recovery.patience),
+      modules_(config.detector.shape.modules),
+      buffer_(parts.buffer),
+      log_(parts.log),
+      board_(parts.board),
+      pace_(parts.pace),
+      outlook_(parts.outlook),
+      chooser_(parts.chooser),
+      claims_(parts.claims),
+      answers_(parts.answers) {}
 
 void BuilderSearch::serve_lines() {
   queueing_ = !std::ranges::all_of(kOrderOfService,
@@ -140,7 +150,9 @@ Instant BuilderSearch::next_look(const Fragment& fragment) const {
 
 // Makes the offers of this purpose that a line needs. False if a fragment must queue.
 bool BuilderSearch::serve(Plight plight, Purpose purpose) {
-  if (plight == Plight::unclaimed && chooser_.chooses() && outlook_.newest_go_first() && !serve_newest_first()) return false;
+  if (plight == Plight::unclaimed && chooser_.chooses() && outlook_.newest_go_first() &&
+      !serve_newest_first())
+    return false;
   return serve(buffer_.index().in(plight, /*deferred=*/true), purpose) &&
          serve(buffer_.index().in(plight, /*deferred=*/false), purpose);
 }
@@ -224,7 +236,8 @@ BuilderSearch::Need BuilderSearch::need_of(TrainKey train, Fragment& fragment) {
   const bool is_late = soonest->late_since && soonest->finish() > now + times_.takeover;
   // If a single fragment is late, only its front-end knows whether its own link is to blame.
   const bool may_judge = !leader.holds() || !leader.claim.has_all_it_can();
-  if (is_late && (outlook_.overflows() || may_judge)) return need(Plight::late, Purpose::race, !outlook_.overflows());
+  if (is_late && (outlook_.overflows() || may_judge))
+    return need(Plight::late, Purpose::race, !outlook_.overflows());
   const bool is_sole = live < 2 && fragment.holders() == 1 && !fragment.stored;
   if (!is_sole || !leader.entered) return {};
   return need(Plight::held_by_one, Purpose::copy,
@@ -234,7 +247,7 @@ BuilderSearch::Need BuilderSearch::need_of(TrainKey train, Fragment& fragment) {
 
 // Whether another attempt by the chosen builder is worth the bandwidth.
 bool BuilderSearch::is_worthwhile(const Fragment& fragment, const Rivals& all, Purpose want,
-                               const QuoteBoard::Choice& choice) const {
+                                  const QuoteBoard::Choice& choice) const {
   if (!all.leader()) return true;
   const Instant now = host_.now();
   const Duration lifetime = buffer_.lifetime();

@@ -9,9 +9,11 @@
 
 namespace trainline {
 
-// Finds builders for the fragments that need one: a first, a rival for one that is late, or one for a copy.
+// Finds builders for the fragments that need one: a first, a rival for one that is late, or one for
+// a copy.
 //
-// What depends on the pace of the whole hall strikes the oldest first. So fragments in the same Plight form a line, which is served from its head for as long as something comes of that.
+// What depends on the pace of the whole hall strikes the oldest first. So fragments in the same
+// Plight form a line, which is served from its head for as long as something comes of that.
 class BuilderSearch {
  public:
   struct Parts {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-
 namespace trainline {
 
 void Chooser::on_others_choice(TrainKey train, const Search& search) {
@@ -23,7 +22,8 @@ bool Chooser::must_wait(TrainKey train, Search& search) const {
   const Instant now = host_.now();
   if (!search.due_since) search.due_since = now;
   // It may not have got this far.
-  const bool is_queued = search.tried.empty() && (others_offered_ < train || outlook_.newest_go_first());
+  const bool is_queued =
+      search.tried.empty() && (others_offered_ < train || outlook_.newest_go_first());
   const Instant since = std::max(*search.due_since, is_queued ? others_offered_at_ : Instant{});
   // A block that it passes over has most likely been declined, and goes next.
   if (train.count != 0) search.due_since = since;
@@ -32,7 +32,8 @@ bool Chooser::must_wait(TrainKey train, Search& search) const {
   const Duration usual = uncut + times_.renewal + ScheduleTimes::kMargin * pace_.usual_answer();
   // A fragment that waited for a lease might have left a short buffer, and none would be offered.
   const Duration longest = std::min(times_.lease, buffer_.lifetime() / ScheduleTimes::kMargin);
-  return now - since - host_.usual_lag() < (outlook_.overflows() ? longest : std::min(usual, times_.lease));
+  return now - since - host_.usual_lag() <
+         (outlook_.overflows() ? longest : std::min(usual, times_.lease));
 }
 
 }  // namespace trainline

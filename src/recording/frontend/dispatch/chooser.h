@@ -11,7 +11,8 @@ namespace trainline {
 // is silent, the lowest module that is saved takes its place.
 class Chooser {
  public:
-  Chooser(Host& host, const Config& config, const FragmentBuffer& buffer, HallPace& pace, const Outlook& outlook)
+  Chooser(Host& host, const Config& config, const FragmentBuffer& buffer, HallPace& pace,
+          const Outlook& outlook)
       : host_(host), times_(config), buffer_(buffer), pace_(pace), outlook_(outlook) {}
 
   // Another front-end has found the train a builder.
@@ -28,8 +29,8 @@ class Chooser {
   const FragmentBuffer& buffer_;
   HallPace& pace_;
   const Outlook& outlook_;
-  unsigned chooser_ = 0;     // The module that stands in for module 0.
-  TrainKey others_offered_;  // The last train that another front-end has found a builder for,
+  unsigned chooser_ = 0;         // The module that stands in for module 0.
+  TrainKey others_offered_;      // The last train that another front-end has found a builder for,
   Instant others_offered_at_{};  // and when.
 };
 

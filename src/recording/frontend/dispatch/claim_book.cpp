@@ -4,7 +4,6 @@
 #include <ranges>
 #include <utility>
 
-
 namespace trainline {
 namespace {
 
@@ -33,8 +32,9 @@ void ClaimBook::enter(unsigned builder, const Claim& claim, Fragment& fragment) 
   claimant.superseded |= claim.modules() < fragment.stored_modules;
   if (is_new) answers_.tell_of_stored(builder, claim.train, fragment);
   weigh_promise(claim.train, claimant);
-  claimant.late_since =
-      outlook_.is_late(fragment, claimant) ? std::optional(claimant.late_since.value_or(now)) : std::nullopt;
+  claimant.late_since = outlook_.is_late(fragment, claimant)
+                            ? std::optional(claimant.late_since.value_or(now))
+                            : std::nullopt;
   if (claim.finish == 0ns && claim.whole > claim.coming) note_intake(claimant);
   if (claim.need != Claim::Need::unheard) {
     claimant.unheard_since.reset();
@@ -54,7 +54,8 @@ void ClaimBook::on_stored(unsigned builder, const Claim& claim, Fragment& fragme
   }
   if (claim.need != Claim::Need::held) return;
   fragment.stored = true;
-  fragment.search.setback = host_.name_of(builder_node(builder)) + " had stored it, but no verdict came";
+  fragment.search.setback =
+      host_.name_of(builder_node(builder)) + " had stored it, but no verdict came";
   fragment.search.resume_at = host_.now() + times_.lease + host_.usual_lag();
   for (Claimant& other : fragment.claimants | std::views::values) {
     other.superseded = other.claim.modules() <= claim.whole;
@@ -90,8 +91,7 @@ ClaimBook::Hearing ClaimBook::hearing_of(unsigned builder) {
   return hearing;
 }
 
-void ClaimBook::review(TrainKey train, Fragment& fragment,
-                               std::optional<unsigned> renewed) {
+void ClaimBook::review(TrainKey train, Fragment& fragment, std::optional<unsigned> renewed) {
   const Instant now = host_.now();
   bool has_lost_one = false;
   for (auto next = fragment.claimants.begin(); next != fragment.claimants.end();) {

@@ -7,11 +7,19 @@
 
 namespace trainline {
 
-// Keeps the claimants of each fragment: what they have promised, whether that still counts, and which part each has been told to play. The caller files the fragment afterwards.
+// Keeps the claimants of each fragment: what they have promised, whether that still counts, and
+// which part each has been told to play. The caller files the fragment afterwards.
 class ClaimBook {
  public:
-  ClaimBook(Host& host, const Config& config, FragmentBuffer& buffer, QuoteBoard& board, HallPace& pace, const Outlook& outlook, Answers& answers)
-      : host_(host), times_(config), buffer_(buffer), board_(board), pace_(pace), outlook_(outlook), answers_(answers) {}
+  ClaimBook(Host& host, const Config& config, FragmentBuffer& buffer, QuoteBoard& board,
+            HallPace& pace, const Outlook& outlook, Answers& answers)
+      : host_(host),
+        times_(config),
+        buffer_(buffer),
+        board_(board),
+        pace_(pace),
+        outlook_(outlook),
+        answers_(answers) {}
 
   // Has the claims looked at of the builders that have fallen silent, or have returned.
   void on_tick();

@@ -7,7 +7,6 @@
 #include <ranges>
 #include <utility>
 
-
 namespace trainline {
 namespace {
 
@@ -22,8 +21,18 @@ using Group = FragmentIndex::Group;
 }  // namespace
 
 Dispatcher::Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer, TrainLog& log)
-    : host_(host), times_(config), patience_(config.recovery.patience), buffer_(buffer), log_(log), reach_(buffer.reach()), board_(host, config), pace_(host, config),
-      outlook_(host, config, buffer, board_, pace_), answers_(host, config, buffer, outlook_), chooser_(host, config, buffer, pace_, outlook_), claims_(host, config, buffer, board_, pace_, outlook_, answers_),
+    : host_(host),
+      times_(config),
+      patience_(config.recovery.patience),
+      buffer_(buffer),
+      log_(log),
+      reach_(buffer.reach()),
+      board_(host, config),
+      pace_(host, config),
+      outlook_(host, config, buffer, board_, pace_),
+      answers_(host, config, buffer, outlook_),
+      chooser_(host, config, buffer, pace_, outlook_),
+      claims_(host, config, buffer, board_, pace_, outlook_, answers_),
       search_(host, config, {buffer, log, board_, pace_, outlook_, chooser_, claims_, answers_}) {}
 
 void Dispatcher::on_tick(bool readouts_lag, bool catalog_works) {
@@ -92,7 +101,8 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
   // A first claim needs no answer if an offer is on its way, or will be after the readout.
   const bool will_hear = is_new && (fragment.state == Fragment::State::expected ||
                                     (fragment.state == Fragment::State::present && crossed_offer));
-  if (claim.need <= Claim::Need::unheard && !will_hear) answers_.answer_claim(builder, claim.train, fragment);
+  if (claim.need <= Claim::Need::unheard && !will_hear)
+    answers_.answer_claim(builder, claim.train, fragment);
 }
 
 void Dispatcher::on_pull(unsigned builder, Fragment& fragment, const Pull& pull,
@@ -175,7 +185,8 @@ void Dispatcher::on_link(unsigned builder, bool up) {
     if (was_offered) fragment.search.offered_to.reset();
     if (fragment.claimants.erase(builder) == 0 && !was_offered) continue;
     if (reach_.can_blame_link(builder, board_.silence(builder))) fragment.lose_builder();
-    fragment.search.setback = fmt::format("the link to {} broke", host_.name_of(builder_node(builder)));
+    fragment.search.setback =
+        fmt::format("the link to {} broke", host_.name_of(builder_node(builder)));
     claims_.review(train, fragment);
     buffer_.note_change(train, fragment);
   }

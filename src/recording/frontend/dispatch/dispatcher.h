@@ -27,7 +27,8 @@ namespace trainline {
 //
 // - Only a fragment that is present is offered or sent, and it has one open offer at most.
 // - A builder has one attempt at a key, and is offered no key that it has claimed.
-// - A builder that has the offer of a block gets it again only if it asks anew, or that has changed.
+// - A builder that has the offer of a block gets it again only if it asks anew, or that has
+// changed.
 // - Whoever changes a fragment files it, so the index has it in the sets that fit, with a look that
 //   is due no later than the first deadline of its offer, its claims or its patience.
 // - A fragment leaves the buffer unsaved only for lack of room, after the patience, or on a
@@ -61,7 +62,9 @@ class Dispatcher {
   void set_builders(unsigned count) { board_.set_builders(count); }
 
   // Tells a builder that lacks the fragment what to expect.
-  void answer(unsigned builder, TrainKey train, Fragment& fragment) { answers_.answer(builder, train, fragment); }
+  void answer(unsigned builder, TrainKey train, Fragment& fragment) {
+    answers_.answer(builder, train, fragment);
+  }
 
   // Most of the buffer is waiting to be pulled, or the readouts lag. When most front-ends say so,
   // builders shed a train that one of them has dropped.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-
 namespace trainline {
 namespace {
 
@@ -22,7 +21,8 @@ bool Outlook::overflows() const {
 }
 
 // In an overload the oldest blocks are about to be shed, each front-end's at another moment. One
-// that is offered then is claimed only to be given up, which takes a builder's time from the others.
+// that is offered then is claimed only to be given up, which takes a builder's time from the
+// others.
 bool Outlook::newest_go_first() const { return times_.block > 1 && overflows(); }
 
 // The time that trains are scheduled within: that of three attempts, or of `buffer_s`. A buffer

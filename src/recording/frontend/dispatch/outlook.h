@@ -8,11 +8,18 @@
 
 namespace trainline {
 
-// How hard pressed a front-end is, and so how long anything may take. It follows from the buffer, the builders' quotes and the hall's pace.
+// How hard pressed a front-end is, and so how long anything may take. It follows from the buffer,
+// the builders' quotes and the hall's pace.
 class Outlook {
  public:
-  Outlook(Host& host, const Config& config, FragmentBuffer& buffer, const QuoteBoard& board, const HallPace& pace)
-      : host_(host), times_(config), patience_(config.recovery.patience), buffer_(buffer), board_(board), pace_(pace) {}
+  Outlook(Host& host, const Config& config, FragmentBuffer& buffer, const QuoteBoard& board,
+          const HallPace& pace)
+      : host_(host),
+        times_(config),
+        patience_(config.recovery.patience),
+        buffer_(buffer),
+        board_(board),
+        pace_(pace) {}
 
   void on_tick(bool readouts_lag);
   // A builder has shed a train.

@@ -32,10 +32,10 @@ struct Offer {
   // Of the fragment (processing/module/fragment.h). If it is 0, this is only a sign of life for an
   // attempt that has the offer, and nothing after `summary` is set.
   std::uint32_t size = 0;
-  Duration keep{};         // How long the front-end can keep it once it is claimed.
-  bool pressed = false;    // Most of the front-end's buffer is waiting to be pulled.
-  Evidence evidence;       // Of the fragment's first train.
-  Digest summary;          // The fragment's first bytes, which have the checksums of the rest.
+  Duration keep{};       // How long the front-end can keep it once it is claimed.
+  bool pressed = false;  // Most of the front-end's buffer is waiting to be pulled.
+  Evidence evidence;     // Of the fragment's first train.
+  Digest summary;        // The fragment's first bytes, which have the checksums of the rest.
   // Of a block: the trains that this module lacks, in order and with no `modules`, and the evidence
   // of the fragment's later trains (protocol/block_evidence.h).
   std::vector<BlockGap> gaps;
