@@ -30,3 +30,16 @@ I did not time the last two changes apart. Another run without sources took 1.61
 With a detector's own IDs, a train waited for the verdict on the *next* train, in case the IDs had just gone back. But `IdWatch::doubt` never doubts what was handed in within half a period of its trigger, so that no longer waits. The program also acts on the detector's verdict at once, and not at its next tick.
 
 At 10 Hz over UDP, a program that waits for each receipt took 0.2 s for each, and was refused after 13 to 20 trains. It now gets each about 0.125 s after the trigger, and kept up for all 40. One that hands in over half a period late still waits for the next train, and for 1.2 s at the run's last.
+
+### Why a program that is behind stays behind
+
+After a hold-up of 1.2 s at 10 Hz, such a program got each receipt in 0.1 s, and so stayed 1.4 s behind. After the run's last trigger, one receipt took 1.24 s, and the next train was refused. It had handed in 25 of 40.
+
+The wait looks needless, since the train is long past and has its verdict. But it is for the time of handing in, and not for the train. An ID that is 12 behind is also just what a punctual program hands in after the IDs have gone back by 12. Only the detector's next train tells the two apart, and that comes once in a period. After a run's last train there are no more verdicts, so the program waits until the control nodes would have told of a jump: two periods and 1 s.
+
+| Option | Result |
+|---|---|
+| Store a train at once if it is long past | It stores a new trigger's arrays under an old trigger. `Receipts.ALongPastTrainWaitsToSeeWhetherTheIdsWentBack` then fails |
+| Trust a train that follows the program's last one | Not built. A program may skip trains and send them in any order, so this would only make the wrong train rare |
+| After the run, go by the newest train that the control nodes tell of | Not built. Front-ends and programs each report every 0.2 s, so a receipt would still take two periods or more, and the program would still be refused |
+| **Keep the wait** | Chosen. A program that keeps its receipts for later pays the wait once, and not for each train |

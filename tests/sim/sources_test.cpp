@@ -272,6 +272,16 @@ TEST_P(Receipts, NoneWaitsForIdsThatWentBackToComeAgain) {
   EXPECT_THAT(fates, testing::ElementsAre(no_run, no_run, no_run));
 }
 
+TEST_P(Receipts, ALongPastTrainWaitsToSeeWhetherTheIdsWentBack) {
+  const TrainId train = start(60).first + 20;
+  until([&] { return next_train() == train + 12; });
+  detector->next_id = raw(train);
+  until([&] { return next_train() > train; });
+  send(train);
+  until([&] { return !fates.empty(); });
+  EXPECT_THAT(fates, testing::ElementsAre(missing));
+}
+
 INSTANTIATE_TEST_SUITE_P(Sim, Receipts, kScriptSeeds);
 
 }  // namespace
