@@ -43,3 +43,12 @@ A control node keeps a `HallView` and a `Sweeper` for each detector, and one mor
 
 Alone, it gives its first image any ID. Beside a detector with real IDs that would put images under the wrong trains, and nothing in its stream could show it.
 So such a run needs `--first-train`, and begins there for all detectors.
+
+## In the bridge
+
+| Option | Result |
+|---|---|
+| The bridge reads a stream | Not built. A stream fetches all frames of every train, cannot choose the brightest, and gives nothing between runs or without constants |
+| **Live frames as before, and a stream's `FurtherSources` for that one train** | Chosen (`bridge/source_feed.h`). Without `--sources`, the bridge dials only builders, as before |
+
+It holds one train at a time, so its rate is one train for each wait for the slowest source.

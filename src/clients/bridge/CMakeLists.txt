@@ -1,3 +1,3 @@
 find_package(cppzmq REQUIRED)
 
-trainline_component(bridge trainline_live trainline_net cppzmq)
+trainline_component(bridge trainline_live trainline_net trainline_stream cppzmq)

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "bridge/karabo.h"
+#include "bridge/source_feed.h"
 #include "bridge/user_filter.h"
 #include "net/socket_host.h"
 
@@ -43,6 +44,7 @@ class Bridge final : public Node {
  public:
   Bridge(SocketHost& host, const Config& config, const Options& options)
       : host_(host), config_(config), options_(options), socket_(context_, socket_type()) {
+    if (options.further) sources_.emplace(host, config, *options.further);
     socket_.set(zmq::sockopt::linger, 0);
     socket_.set(zmq::sockopt::sndhwm, 1);
     socket_.set(zmq::sockopt::maxmsgsize, kMostRequestBytes);
@@ -61,19 +63,26 @@ class Bridge final : public Node {
 
   void on_message(NodeId from, const Message& message, const Bytes& payload) override {
     if (feed_) feed_->on_message(from, message, payload);
+    if (sources_ && !LiveFeed::dials(from)) sources_->on_message(from, message, payload);
   }
   void on_link(NodeId peer, bool up) override {
     if (feed_) feed_->on_link(peer, up);
+    if (sources_ && !LiveFeed::dials(peer)) sources_->on_link(peer, up);
+  }
+  Bytes landing(NodeId from, const Message& message, std::size_t size) override {
+    return sources_ && !LiveFeed::dials(from) ? sources_->landing(from, message, size) : Bytes{};
   }
 
   Duration on_tick() override {
     if (user_filter_) user_filter_->admit();
+    if (sources_) sources_->on_tick();
     receive();
     deliver();
     if (is_wanted()) wanted_at_ = host_.now();
     if (!wanted_at_ || host_.now() - *wanted_at_ > kLinger) {
       // Its watch on the builders lapses by itself.
       feed_.reset();
+      if (sources_) sources_->cancel();
       fetching_ = false;
       train_.clear();
       clients_.clear();
@@ -147,14 +156,23 @@ class Bridge final : public Node {
     if (fetching_ || newest == nullptr || newest->train == train_id_ || !is_wanted()) return;
     fetching_ = true;
     feed_->next_frames(options_.frames, newest->train - 1, [this](const LiveFrames& frames) {
-      fetching_ = false;
-      train_ = encode_train(config_.detector, frames);
-      train_id_ = frames.train.train;
-      fetched_at_ = host_.now();
-      ++fetched_;
-      if (options_.pattern == Pattern::rep) return deliver();
-      send({});
+      if (!sources_) return offer(frames, std::nullopt);
+      sources_->gather(frames.train.run, frames.train.train,
+                       [this, frames](const std::optional<SourceFeed::Sources>& found) {
+                         if (found) return offer(frames, found);
+                         fetching_ = false;
+                       });
     });
+  }
+
+  void offer(const LiveFrames& frames, const std::optional<SourceFeed::Sources>& further) {
+    fetching_ = false;
+    train_ = encode_train(config_.detector, frames, further);
+    train_id_ = frames.train.train;
+    fetched_at_ = host_.now();
+    ++fetched_;
+    if (options_.pattern == Pattern::rep) return deliver();
+    send({});
   }
 
   void deliver() {
@@ -188,6 +206,7 @@ class Bridge final : public Node {
   std::optional<UserFilter> user_filter_;
 
   std::optional<LiveFeed> feed_;
+  std::optional<SourceFeed> sources_;
   std::optional<Instant> wanted_at_;
   std::map<std::vector<std::string>, Client> clients_;
   bool subscribed_ = false;
@@ -203,7 +222,11 @@ class Bridge final : public Node {
 
 void serve(const Config& config, const Options& options,
            const std::function<void(const std::string& endpoint)>& on_bound) {
-  SocketHost host(config, SocketHost::new_client(), {.dial = LiveFeed::dials});
+  const auto dials = [&options](NodeId peer) {
+    return LiveFeed::dials(peer) ||
+           (options.further && (peer.role == Role::control || peer.role == Role::storage));
+  };
+  SocketHost host(config, SocketHost::new_client(), {.dial = dials});
   boost::asio::signal_set signals(host.context(), SIGTERM, SIGINT);
   signals.async_wait([&host](const boost::system::error_code& error, int /*number*/) {
     if (!error) host.stop();

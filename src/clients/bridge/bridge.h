@@ -1,10 +1,12 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "config/config.h"
 #include "live/live_feed.h"
+#include "stream/streamed_train.h"
 
 namespace trainline::bridge {
 
@@ -18,10 +20,13 @@ struct Options {
   Pattern pattern = Pattern::rep;
   FrameChoice frames;
   bool own_user_only = true;  // On this machine. The endpoint must then be TCP.
+  // If set, each train waits for its `sources`, for up to its `max_lag`.
+  std::optional<StreamOptions> further;
 };
 
 // Serves live frames by the Karabo bridge protocol until SIGINT or SIGTERM. `on_bound` is told the
-// endpoint with its real port. Throws std::runtime_error if it cannot bind.
+// endpoint with its real port. Throws std::runtime_error if it cannot bind, and ClientError if the
+// configuration lacks a source.
 void serve(const Config& config, const Options& options,
            const std::function<void(const std::string& endpoint)>& on_bound);
 

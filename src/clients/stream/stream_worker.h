@@ -10,6 +10,7 @@
 #include "protocol/constants/constants_loader.h"
 #include "stream/further_sources.h"
 #include "stream/group_seat.h"
+#include "stream/no_cache.h"
 #include "stream/train_fetcher.h"
 #include "stream/train_renderer.h"
 
@@ -62,12 +63,6 @@ class StreamWorker final : public Node {
   }
 
  private:
-  // A worker holds its constants in its own memory.
-  struct NoCache final : ConstantsCache {
-    std::optional<Bytes> find(const PieceKey& /*key*/, Digest /*digest*/) override { return {}; }
-    bool volunteer(const PieceKey& /*key*/, Digest /*digest*/) override { return true; }
-    void put(const Piece& /*constants*/) override {}
-  };
   // What a builder has said of its attempt at a train.
   struct Sighting {
     NodeId builder;

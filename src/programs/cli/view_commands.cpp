@@ -62,6 +62,8 @@ struct BridgeArguments {
   std::string frames = "brightest";
   std::optional<std::uint32_t> most;
   bool is_public = false;
+  std::vector<std::string> sources;
+  std::optional<Duration> max_lag;
 };
 
 // "0,10-19"
@@ -124,6 +126,12 @@ Exit run_bridge(const Invocation& invocation, const BridgeArguments& arguments) 
   } catch (const CLI::ValidationError& error) {
     return complain(Exit::usage, error.what());
   }
+  if (!arguments.sources.empty()) {
+    StreamOptions& further = options.further.emplace();
+    further.sources = arguments.sources;
+    if (arguments.sources == std::vector<std::string>{"all"}) further.sources.reset();
+    further.max_lag = arguments.max_lag.value_or(further.max_lag);
+  }
   require_own_hall(config);
   bridge::serve(config, options, [&](const std::string& endpoint) {
     if (invocation.json) {
@@ -163,6 +171,20 @@ const Registration kViewing([](Commands& commands) {
           },
           "The most in one message (default: 4, or all that are listed)")
       ->type_name("N");
+  CLI::Option* const sources =
+      command.add_option("--sources", arguments->sources, "Add these of the [[sources]], or all")
+          ->delimiter(',')
+          ->allow_extra_args(false)
+          ->type_name("LIST");
+  command
+      .add_option_function<std::string>(
+          "--max-lag",
+          [arguments](const std::string& text) {
+            arguments->max_lag = std::chrono::seconds(parse_number("--max-lag", text, 1, 600));
+          },
+          "How many seconds a train waits for its sources (default: 3)")
+      ->type_name("N")
+      ->needs(sources);
 });
 
 }  // namespace
