@@ -82,13 +82,10 @@ class PieceWriter {
   // `constants` are the module's (see constants.h), or empty to keep the frames as they are given.
   PieceWriter(const Shape& shape, Bytes constants, std::uint32_t constants_crc, Pulses pulses = {});
 
-  // The frames that it is given have already been corrected, with these constants.
-  void record_constants(std::uint32_t crc) { index_.constants_crc = crc; }
   // Takes the train's next frame, at any alignment.
   void add_frame(std::span<const std::byte> frame);
   // The last frame came from this storage cell.
   void name_cell(std::uint16_t cell) { index_.chunks.back().named_cell = cell; }
-  void name_mode(GainMode mode) { index_.chunks.back().mode = mode; }
   // Appends the index.
   void finish();
   // Makes a finished piece anew, of only the frames at these rising positions.
