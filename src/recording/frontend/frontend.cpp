@@ -51,8 +51,7 @@ void Frontend::on_message(NodeId from, const Message& message, const Bytes& payl
   dispatcher_.heard_from(builder);
   std::visit(Overloaded{[&](const Pull& pull) { receive(builder, pull); },
                         [&](const Claims& claims) {
-                          buffer_.reach().note_claims(builder, claims);
-                          dispatcher_.on_quote(builder, claims.quote);
+                          dispatcher_.on_claims(builder, claims);
                           for (const Claim& claim : claims.claims) receive(builder, claim);
                         },
                         [&](const Decline& decline) { dispatcher_.on_decline(builder, decline); },
@@ -275,7 +274,7 @@ void Frontend::forget_closed(CatalogChange change) {
 }
 
 void Frontend::fill(Report& report) {
-  report.trains = readout_.unannounced();  // What it knows of single trains overrules this.
+  report.trains = readout_.unread();  // What it knows of single trains overrules this.
   for (const auto& [train, fault] : readout_.absent_trains()) {
     add_train(report.trains, train, fault.reason);
     if (fault.lost_packets != 0) report.frontend.lost_packets[train] = fault.lost_packets;

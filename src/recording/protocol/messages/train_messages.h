@@ -29,11 +29,13 @@ struct Offer {
   };
   TrainKey train;
   Kind kind = Kind::build;
-  std::uint32_t size = 0;  // Of the fragment (processing/module/fragment.h).
-  Duration keep{};         // How long the front-end can keep it once it is claimed.
-  bool pressed = false;    // Most of the front-end's buffer is waiting to be pulled.
-  Evidence evidence;       // Of the fragment's first train.
-  Digest summary;          // The fragment's first bytes, which have the checksums of the rest.
+  // Of the fragment (processing/module/fragment.h). If it is 0, this is only a sign of life for an
+  // attempt that has the offer, and nothing after `summary` is set.
+  std::uint32_t size = 0;
+  Duration keep{};       // How long the front-end can keep it once it is claimed.
+  bool pressed = false;  // Most of the front-end's buffer is waiting to be pulled.
+  Evidence evidence;     // Of the fragment's first train.
+  Digest summary;        // The fragment's first bytes, which have the checksums of the rest.
   // Of a block: the trains that this module lacks, in order and with no `modules`, and the evidence
   // of the fragment's later trains (protocol/block_evidence.h).
   std::vector<BlockGap> gaps;
@@ -120,6 +122,8 @@ struct Claim {
   Duration finish{};          // Until it has those too. Zero if it has not measured its speed.
   Duration lease{};           // The claim lapses unless it is renewed within this time.
   bool awaits_disks = false;  // It queues for storage's disks, as any other attempt would.
+  // It has asked before, and still has any offer that came of that. A sign of life will do.
+  bool is_repeat = false;
 
   [[nodiscard]] unsigned modules() const { return whole + coming; }
   // At most it waits for front-ends that are late, or for a single slow one.
