@@ -21,7 +21,7 @@ namespace trainline {
 // All that nodes say to each other. A message marked "+ payload" is followed by bulk bytes.
 // Messages on one link arrive in order; when a link breaks, any of them may be lost.
 
-inline constexpr std::uint32_t kProtocolVersion = 15;
+inline constexpr std::uint32_t kProtocolVersion = 16;
 
 using AnyMessage = std::variant<
     Offer, FragmentData, Lack, Later, Outbid, Closed, Decline, Claims, Pull, Abandon, Assign, Ping,
