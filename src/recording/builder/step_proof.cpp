@@ -120,8 +120,11 @@ class Walk {
         other_(other),
         doubted_from_(std::min(own.out_since.value_or(kNever), other.out_since.value_or(kNever))) {}
 
-  StepProof through(const std::vector<Leg>& legs) {
+  StepProof through(std::vector<Leg> legs) {
     const bool have_clocks = own_.header.stamp && other_.header.stamp;
+    for (std::size_t at = 1; at < legs.size(); ++at) {
+      if (may_end_in_slip(legs, at)) legs[at].own.is_even = legs[at].other.is_even = false;
+    }
     for (const Leg& leg : legs) {
       measure_rate(leg);
       has_settled_ = has_settled_ || is_settled(leg);
@@ -153,6 +156,16 @@ class Walk {
     return leg.is_remembered() && leg.own.end->is_settled && leg.other.end->is_settled;
   }
 
+  // The last of slow triggers may begin fast ones. A module that misses it still looks even.
+  [[nodiscard]] bool may_end_in_slip(const std::vector<Leg>& legs, std::size_t at) const {
+    const Leg& leg = legs[at];
+    if (detector_.identified_by() != IdentifiedBy::frame_number || !leg.is_even() ||
+        (at + 1 < legs.size() && legs[at + 1].is_even())) {
+      return false;
+    }
+    return 2 * pace_in(leg) / PastTrain::kEvenToPace >= trigger_beside(legs, at);
+  }
+
   // No module can slip where the intervals of both are even.
   void measure_rate(const Leg& leg) {
     if (!leg.is_even() || leg.other.time <= 0ns) return;
@@ -178,20 +191,24 @@ class Walk {
     return pace / detector_.triggers_in_train(std::max(own_.span, other_.span)) / 2;
   }
 
-  // The mean time between its triggers.
-  [[nodiscard]] Duration spacing_in(const Leg& leg) const {
+  // The mean time between its trains.
+  [[nodiscard]] Duration pace_in(const Leg& leg) const {
     const double trains = static_cast<double>(leg.ids) / detector_.beat.step;
-    return scaled(leg.other.time, 1 / trains) /
-           detector_.triggers_in_train(std::max(own_.span, other_.span));
+    return scaled(leg.other.time, 1 / trains);
   }
 
-  // What a module would lose by missing a trigger at either end of a leg.
+  // Likewise between its triggers.
+  [[nodiscard]] Duration spacing_in(const Leg& leg) const {
+    return pace_in(leg) / detector_.triggers_in_train(std::max(own_.span, other_.span));
+  }
+
+  // What a module would lose by missing a trigger at either end of a leg. However slow the legs
+  // beside it are, the next trigger may have come at the configured rate.
   [[nodiscard]] Duration trigger_beside(const std::vector<Leg>& legs, std::size_t at) const {
-    const bool has_before = at > 1;
-    const bool has_after = at + 1 < legs.size();
-    if (!has_before && !has_after) return 2 * margin_at({});
-    return std::min(has_before ? spacing_in(legs[at - 1]) : Duration::max(),
-                    has_after ? spacing_in(legs[at + 1]) : Duration::max());
+    Duration trigger = 2 * margin_at({});
+    if (at > 1) trigger = std::min(trigger, spacing_in(legs[at - 1]));
+    if (at + 1 < legs.size()) trigger = std::min(trigger, spacing_in(legs[at + 1]));
+    return trigger;
   }
 
   // The clocks agree on this time, but would too if a counter had slipped in it.

@@ -254,6 +254,60 @@ TEST(SameTrigger, TheDriftOverALongPauseHidesNoMissedTriggerAndCostsNoSoundModul
   }
 }
 
+// Single shots come after these pauses, and the last begins fast triggers. Module 2 may miss it.
+std::map<unsigned, unsigned> kept_after_shots(unsigned frames, const std::vector<Duration>& pauses,
+                                              bool misses, Duration behind) {
+  constexpr Duration kSpacing = 1250us;
+  PacketHall hall(3, frames, kSpacing * frames, with_timestamps);
+  if (behind != 0ns) hall.tolerate_arrivals(1500ms);
+  const unsigned first_shot = 20 * frames;
+  const unsigned resumed = first_shot + pauses.size() - 1;
+  Duration time{};
+  for (unsigned trigger = 0; trigger < 60 * frames; ++trigger) {
+    time += trigger >= first_shot && trigger <= resumed ? pauses[trigger - first_shot] : kSpacing;
+    for (std::uint16_t module = 0; module < 3; ++module) {
+      const bool slips = misses && module == 2;
+      if (slips && trigger == resumed) continue;
+      const unsigned frame = trigger + (slips && trigger > resumed ? 0 : 1);
+      hall.send(1s + time + (module == 1 ? behind : 0ns),
+                {.frame = frame, .time = stamp(time), .module = module}, {trigger});
+    }
+  }
+  return expect_none_mixed(hall);
+}
+
+void expect_miss_seen(unsigned frames, const std::vector<Duration>& pauses) {
+  for (const Duration behind : {0ms, 7ms}) {
+    for (const bool misses : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} frames, {} shots, the last after {} ms, {} ms behind, misses {}",
+                               frames, pauses.size(), pauses.back() / 1ms, behind / 1ms, misses));
+      auto trains = kept_after_shots(frames, pauses, misses, behind);
+      EXPECT_EQ(trains[0], 60);
+      EXPECT_EQ(trains[1], 60);
+      EXPECT_EQ(trains[2], misses ? 20 + (pauses.size() - 1) / frames : 60);
+    }
+  }
+}
+
+TEST(SameTrigger, AMissedTriggerIsSeenIfItBeginsFastOnesAfterSingleShots) {
+  for (const auto& [frames, shots] : {std::pair(1U, 3U), {1, 5}, {4, 9}, {4, 10}, {4, 12}}) {
+    std::vector<Duration> pauses(shots, 30s);
+    for (unsigned at = 0; at + 1 < shots; ++at) pauses[at] = 300ms + 70ms * at;
+    expect_miss_seen(frames, pauses);
+  }
+}
+
+TEST(SameTrigger, AMissedTriggerIsSeenIfItBeginsFastOnesOnTheBeatOfSlowOnes) {
+  for (const unsigned frames : {1, 4}) {
+    for (const unsigned shots : {2, 3, 4, 5, 9, 10, 13, 17, 21, 24}) {
+      for (const Duration pause : {200ms, 2000ms, 10'000ms}) {
+        expect_miss_seen(frames, std::vector(shots, pause));
+      }
+    }
+  }
+  expect_miss_seen(1, std::vector<Duration>(5, 30s));
+}
+
 // By how many trains module 0 differs from the others in each.
 struct Lead {
   int id = 0;
