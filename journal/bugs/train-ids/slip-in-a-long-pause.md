@@ -19,6 +19,16 @@
 
 **Cost.** With a wide tolerance, a sound module is kept apart if its front-end's clock moves by half a trigger in such a pause. It returns when the rates are known well enough, or with a new acquisition. A short pause does it too, unless each frame has its own trigger.
 
-**Left.** The newest train is judged by the spacing of the triggers before the pause. So if fast triggers follow single shots, and a module misses the first, that one train can mix triggers. It takes a wide tolerance, or a pause within the train.
+**After slow triggers.** Unit tests then showed three more holes, where a module misses the first of fast triggers that follow slow ones:
 
-**Test.** `TheDriftOverALongPauseHidesNoMissedTriggerAndCostsNoSoundModule`.
+| Cause | Mixed trains | Fix |
+|---|---|---|
+| The newest train was judged by the spacing of the triggers before the pause | 1 or 2 | The next trigger is taken to come at the configured rate, or sooner if a neighbour shows that |
+| The fast triggers began on the beat of the slow ones. A slip of 1.25 ms in 30 s still counted as even, and passed for the clocks' rate | 19 | The last stretch of a slow beat counts as uneven |
+| The triggers were at least twice as fast as configured. The default tolerance, half a configured period, then covered one | 34, all that followed | Arrivals must lie as before the pause in that case too |
+
+The last two needed no wide tolerance.
+
+**Left** (1.43). If the triggers after such a pause are at least twice as fast as configured, the first train can still be mixed. Its evidence does not say how soon the next trigger came. To allow for the fastest, arrivals would have to agree to a sixteenth of a period, and jitter would cost sound modules. Holding the train until the next one comes was not tried.
+
+**Tests.** `TheDriftOverALongPauseHidesNoMissedTriggerAndCostsNoSoundModule`, and `AMissedTriggerIsSeenIfItBegins*`.

@@ -219,7 +219,10 @@ class Walk {
 
   // Neither the clocks nor the tolerance of arrivals would show a slip in it.
   [[nodiscard]] bool is_blind_pause(const Leg& leg, Duration trigger) const {
-    return !leg.is_even() && later_ && !arrivals_show_a_trigger(leg) && !begin_together(leg) &&
+    // The margin at its end is that of the configured rate, which the next triggers may outrun.
+    const bool do_arrivals_show = arrivals_show_a_trigger(leg) &&
+                                  detector_.arrival_tolerance.value_or(margin_at(leg) * 3 / 2) < trigger;
+    return !leg.is_even() && later_ && !do_arrivals_show && !begin_together(leg) &&
            spacing_in(leg) > kTriggersInPause * trigger &&
            could_hide(leg.own.time - scaled(leg.other.time, rate_),
                       tolerance_for(leg.other.time) + leg.error(), trigger);

@@ -256,9 +256,9 @@ TEST(SameTrigger, TheDriftOverALongPauseHidesNoMissedTriggerAndCostsNoSoundModul
 
 // Single shots come after these pauses, and the last begins fast triggers. Module 2 may miss it.
 std::map<unsigned, unsigned> kept_after_shots(unsigned frames, const std::vector<Duration>& pauses,
-                                              bool misses, Duration behind) {
+                                              bool misses, Duration behind, int speed_up = 1) {
   constexpr Duration kSpacing = 1250us;
-  PacketHall hall(3, frames, kSpacing * frames, with_timestamps);
+  PacketHall hall(3, frames, kSpacing * frames * speed_up, with_timestamps);
   if (behind != 0ns) hall.tolerate_arrivals(1500ms);
   const unsigned first_shot = 20 * frames;
   const unsigned resumed = first_shot + pauses.size() - 1;
@@ -306,6 +306,25 @@ TEST(SameTrigger, AMissedTriggerIsSeenIfItBeginsFastOnesOnTheBeatOfSlowOnes) {
     }
   }
   expect_miss_seen(1, std::vector<Duration>(5, 30s));
+}
+
+TEST(SameTrigger, AMissedTriggerIsSeenIfItBeginsOnesThatOutrunTheBeatOnThatOfSlowOnes) {
+  for (const int speed_up : {2, 3, 6}) {
+    for (const bool misses : {false, true}) {
+      auto trains = kept_after_shots(1, std::vector<Duration>(6, 10s), misses, 0ms, speed_up);
+      EXPECT_EQ(trains[2], misses ? 25 : 60) << speed_up;
+    }
+  }
+}
+
+// Known issue 1.43.
+TEST(SameTrigger, AMissedTriggerIsSeenIfItBeginsOnesThatOutrunTheBeatAfterSingleShots) {
+  const std::vector<Duration> pauses{300ms, 370ms, 30s};
+  for (const Duration behind : {0ms, 7ms}) {
+    unsigned kept = 0;
+    EXPECT_NONFATAL_FAILURE(kept = kept_after_shots(1, pauses, true, behind, 3)[2], "mixed");
+    EXPECT_LE(kept, 23);  // Only the first train is mixed.
+  }
 }
 
 // By how many trains module 0 differs from the others in each.

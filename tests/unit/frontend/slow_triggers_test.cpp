@@ -40,6 +40,15 @@ TEST(SlowTriggers, EvenFramesWithNoTimestampsDoNotWaitToBeToldFromBursts) {
   }
 }
 
+TEST(SlowTriggers, EvenFramesThatAreHeldUpAfterAPauseAreKept) {
+  for (unsigned before = 76; before < 80; ++before) {
+    const auto triggers = Triggers{}.then(before, 5ms).then(2, 1500ms).then(157 - before, 5ms);
+    PacketHall hall(1, 4, 20ms, with_neither);
+    send_frames(hall, 0, triggers, before + 3, triggers.times[before + 3] + 200ms);
+    EXPECT_EQ(hall.run().size(), 40) << before;
+  }
+}
+
 TEST(SlowTriggers, ShiftedBurstsThatFollowEvenFramesAndAPauseAreNotStored) {
   for (const Duration spacing : {20us, 2500us}) {
     auto triggers = Triggers{}.then(79, 5ms).then(1, 3s).then(1, spacing);
