@@ -220,8 +220,9 @@ class Walk {
   // Neither the clocks nor the tolerance of arrivals would show a slip in it.
   [[nodiscard]] bool is_blind_pause(const Leg& leg, Duration trigger) const {
     // The margin at its end is that of the configured rate, which the next triggers may outrun.
-    const bool do_arrivals_show = arrivals_show_a_trigger(leg) &&
-                                  detector_.arrival_tolerance.value_or(margin_at(leg) * 3 / 2) < trigger;
+    const bool do_arrivals_show =
+        arrivals_show_a_trigger(leg) &&
+        detector_.arrival_tolerance.value_or(margin_at(leg) * 3 / 2) < trigger;
     return !leg.is_even() && later_ && !do_arrivals_show && !begin_together(leg) &&
            spacing_in(leg) > kTriggersInPause * trigger &&
            could_hide(leg.own.time - scaled(leg.other.time, rate_),
