@@ -42,7 +42,7 @@ class Processors {
   Processors(const Processors&) = delete;
   Processors& operator=(const Processors&) = delete;
 
-  // The plan's front-ends then pay for their readouts. It must outlive the hall.
+  // The plan's front-ends then pay for their readouts.
   [[nodiscard]] Plan watching(Plan plan);
   // Each node with one of these roles gets `factor` times the work a second that the beam needs.
   void limit(Hall& hall, const std::vector<Role>& roles, double factor);

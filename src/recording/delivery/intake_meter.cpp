@@ -70,7 +70,14 @@ void IntakeMeter::note_modules(ModuleSet pulled, std::optional<unsigned> laggard
 
 std::optional<unsigned> IntakeMeter::laggard() const {
   const bool is_sure = lags_ >= 2 && host_.now() - lagged_at_ < ScheduleTimes::kMemory;
-  return is_sure ? std::optional(laggard_) : std::nullopt;
+  if (!is_sure) return std::nullopt;
+  // If most modules' blocks queue here, this builder's own port is full. That loses packets, and so
+  // any module may have been late.
+  constexpr unsigned kQueue = 3;
+  const std::size_t queued =
+      std::ranges::count_if(modules_, [](const Module& it) { return it.fragments >= kQueue; });
+  const bool is_port_full = times_.block > 1 && queued > 1 && 2 * queued > modules_.size();
+  return is_port_full ? std::nullopt : std::optional(laggard_);
 }
 
 std::optional<Duration> IntakeMeter::train_time() const {

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <cstddef>
+#include <iterator>
 #include <ranges>
 #include <string>
 #include <utility>
@@ -22,6 +24,7 @@ constexpr int kWarmUp = 16;
 constexpr int kFreeTries = 4;
 // A line is only roughly in the order of need. It is left after so many that needed nothing.
 constexpr unsigned kLookAhead = 16;
+constexpr std::ptrdiff_t kMostSkipped = 64;  // Blocks, which is over a second of the beam.
 // Second attempts go behind first ones.
 constexpr std::array<std::pair<Plight, Purpose>, 7> kOrderOfService{{
     {Plight::all_overdue, Purpose::build},
@@ -150,16 +153,16 @@ Instant BuilderSearch::next_look(const Fragment& fragment) const {
 
 // Makes the offers of this purpose that a line needs. False if a fragment must queue.
 bool BuilderSearch::serve(Plight plight, Purpose purpose) {
-  if (plight == Plight::unclaimed && chooser_.chooses() && outlook_.newest_go_first() &&
-      !serve_newest_first())
+  if (plight == Plight::unclaimed && chooser_.chooses() && outlook_.skips_the_oldest() &&
+      !serve_from_middle())
     return false;
   return serve(buffer_.index().in(plight, /*deferred=*/true), purpose) &&
          serve(buffer_.index().in(plight, /*deferred=*/false), purpose);
 }
 
-bool BuilderSearch::serve(const FragmentIndex::Keys& line, Purpose purpose) {
+bool BuilderSearch::serve(const FragmentIndex::Keys& line, Purpose purpose, TrainKey from) {
   unsigned passed = 0;
-  for (auto next = line.begin(); next != line.end() && passed < kLookAhead;) {
+  for (auto next = line.lower_bound(from); next != line.end() && passed < kLookAhead;) {
     const TrainKey train = *next;
     Fragment& fragment = *buffer_.find(train);
     const Need need = need_of(train, fragment);
@@ -175,14 +178,14 @@ bool BuilderSearch::serve(const FragmentIndex::Keys& line, Purpose purpose) {
   return true;
 }
 
-bool BuilderSearch::serve_newest_first() {
-  const FragmentIndex::Keys& line = buffer_.index().in(Plight::unclaimed, false);
-  while (!line.empty()) {
-    const TrainKey newest = *line.rbegin();
-    if (!serve({newest}, Purpose::build)) return false;
-    if (line.contains(newest)) break;
-  }
-  return true;
+// It only ever skips forward. Builders pull the oldest first, so an older block would interrupt one
+// that they have begun, whose last module would then seem to have a slow link.
+bool BuilderSearch::serve_from_middle() {
+  const FragmentIndex::Keys& line = buffer_.index().in(Plight::unclaimed, /*deferred=*/false);
+  if (line.empty()) return true;
+  const auto middle = std::next(line.begin(), std::min(std::ssize(line) / 2, kMostSkipped));
+  skipped_to_ = std::max(skipped_to_, *middle);
+  return serve(line, Purpose::build, skipped_to_);
 }
 
 void BuilderSearch::tend(TrainKey train, Fragment& fragment) {

@@ -56,8 +56,8 @@ class BuilderSearch {
   [[nodiscard]] bool can_afford_copy() const;
   [[nodiscard]] Instant next_look(const Fragment& fragment) const;
   bool serve(Plight plight, Purpose purpose);
-  bool serve(const FragmentIndex::Keys& line, Purpose purpose);
-  bool serve_newest_first();
+  bool serve(const FragmentIndex::Keys& line, Purpose purpose, TrainKey from = {});
+  bool serve_from_middle();
   [[nodiscard]] Need need_of(TrainKey train, Fragment& fragment);
   [[nodiscard]] bool is_worthwhile(const Fragment& fragment, const Rivals& all, Purpose want,
                                    const QuoteBoard::Choice& choice) const;
@@ -78,6 +78,7 @@ class BuilderSearch {
   Answers& answers_;
   CopyAllowance allowance_;
   bool queueing_ = false;
+  TrainKey skipped_to_;  // In an overload, older blocks go behind all others.
   Instant catalog_failed_at_{};
   std::uint64_t takeovers_ = 0;
   std::uint64_t copies_ = 0;

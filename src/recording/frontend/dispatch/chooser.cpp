@@ -23,7 +23,7 @@ bool Chooser::must_wait(TrainKey train, Search& search) const {
   if (!search.due_since) search.due_since = now;
   // It may not have got this far.
   const bool is_queued =
-      search.tried.empty() && (others_offered_ < train || outlook_.newest_go_first());
+      search.tried.empty() && (others_offered_ < train || outlook_.skips_the_oldest());
   const Instant since = std::max(*search.due_since, is_queued ? others_offered_at_ : Instant{});
   // A block that it passes over has most likely been declined, and goes next.
   if (train.count != 0) search.due_since = since;

@@ -23,7 +23,7 @@ bool Outlook::overflows() const {
 // In an overload the oldest blocks are about to be shed, each front-end's at another moment. One
 // that is offered then is claimed only to be given up, which takes a builder's time from the
 // others.
-bool Outlook::newest_go_first() const { return times_.block > 1 && overflows(); }
+bool Outlook::skips_the_oldest() const { return times_.block > 1 && overflows(); }
 
 // The time that trains are scheduled within: that of three attempts, or of `buffer_s`. A buffer
 // that lasts longer is a reserve, and no reason to put up with a slow builder.

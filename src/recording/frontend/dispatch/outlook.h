@@ -29,7 +29,7 @@ class Outlook {
   [[nodiscard]] bool pressed() const { return pressed_; }
   // Trains have lately been shed, here or by a builder.
   [[nodiscard]] bool overflows() const;
-  [[nodiscard]] bool newest_go_first() const;
+  [[nodiscard]] bool skips_the_oldest() const;
   // A train's time to enter the quickest builder. Zero if it is not known.
   [[nodiscard]] Duration quickest() const { return quickest_; }
 
