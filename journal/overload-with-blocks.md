@@ -35,11 +35,37 @@ For builders at twice their capacity, the first change and the shorter line gave
 | With only messages charged, at twice the capacity | Before | After |
 |---|---|---|
 | Builders | 28% | 46% |
-| Storage | 26% | 75% to 83%, from build to build |
+| Storage | 26% | 62% in the Release build, and 75% to 86% in others |
 | Front-ends | Did not end | 24% |
 | Stalls of storage | Lose trains | Lose trains |
 
 The first two remain as tests, with floors. For the stalls I tried again to spread a builder's walks and claims over several ticks. That gained little, since the front-ends' `Assign` messages still came all at once, so it was taken out.
+
+### What slow storage spends its time on
+
+`SlowProtocol.OfStorageNodesStoresWhatItCan` prints 3.2 attempts for each saved train. They are not second attempts. Builders begin the whole beam and keep what storage has yet to take, so the figure is about the load divided by the share.
+
+In the Release build no piece was stored twice while the processors were slow. The first seconds had 141 cancelled pieces, and the measured ones had none. A development build made 68 copies and no takeover, and parked pieces three times, as the limit ended.
+
+A storage node has 160,000 basic blocks a second there, and stores 17 pieces where its capacity is 26. Beside the pieces it pays about this:
+
+| For | Basic blocks a second |
+|---|---|
+| Beats and reports, as in a healthy hall | 15,000 |
+| Builders' pings, and the answers | 12,000 |
+| `PieceReceiver`'s check of each open transfer every 0.5 s, and look-ups in a larger map | 39,000 |
+
+| Try | Release build | Development build |
+|---|---|---|
+| None | 62% | 75% |
+| A window of 8 to 32 offers | 62% to 65% | |
+| The check tries the next transfer before it looks one up | 73% to 75% | |
+| The check walks all transfers at once | 78% | |
+| The walk, and pings only after an eighth of the storing time, up to `takeover_s` | 80% to 85%, in two variants | 73% |
+
+None was kept, since none reaches 80% in both builds. The figure is noisy: print statements alone took the development build from 75% to 86%. Part of it is the end of the first burst of offers, which the model charges when they are sent. With the last try, the final seconds ran at about 80%.
+
+Not tried: checks that point to their transfers, and so need no look-up.
 
 ## On real processes
 
