@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <optional>
 #include <ranges>
+#include <utility>
 #include <vector>
 
 #include "base/crc.h"
@@ -83,18 +85,23 @@ std::vector<PieceReceiver::Id> PieceReceiver::transfers_from(NodeId sender) cons
 void PieceReceiver::on_tick() {
   const Instant now = host_.now();
   std::vector<Id> stalled;
-  while (!checks_.empty() && checks_.front().first <= now) {
-    auto& [due, id] = checks_.front();
-    // The bytes that pass through a full port count for the builders that are queued behind them.
-    if (id.second.role == Role::builder && !builder_bytes_at_.empty() &&
-        grants_.is_in_line(id.second)) {
-      const Instant newest = std::ranges::max(builder_bytes_at_ | std::views::values);
-      builder_bytes_at_[id.second.index] = newest;
+  // All are checked in one walk. In a backlog, looking each one up took much of a slow processor.
+  if (!checks_.empty() && checks_.front().first <= now) {
+    std::optional<NodeId> previous;
+    for (const auto& [id, transfer] : transfers_) {
+      if (!transfer.check) continue;
+      (*transfer.check)->first = now + kCheckEvery;
+      const NodeId sender = id.second;
+      // The bytes that pass through a full port count for the builders that are queued behind them.
+      if (std::exchange(previous, sender) != sender && sender.role == Role::builder &&
+          !builder_bytes_at_.empty() && grants_.is_in_line(sender)) {
+        const Instant newest = std::ranges::max(builder_bytes_at_ | std::views::values);
+        builder_bytes_at_[sender.index] = newest;
+      }
+      if (now - last_progress(sender, transfer) > kPatience + host_.lag_of(sender)) {
+        stalled.push_back(id);
+      }
     }
-    if (now - last_progress(id.second, transfers_.at(id)) > kPatience + host_.lag_of(id.second))
-      stalled.push_back(id);
-    due = now + kCheckEvery;
-    checks_.splice(checks_.end(), checks_, checks_.begin());
   }
   for (const Id& id : stalled) refuse(id);
   evict_silent_senders();
