@@ -35,6 +35,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Timeouts on links whose queues are deep](lag.md) | Standing |
 | [Blanks stay in the front-ends](veto-before-the-wire.md) | Standing |
 | [Sources in blocks](sources-in-blocks.md) | Standing |
+| [Overload with blocks](overload-with-blocks.md) | Standing |
 | [A planned absence, and a spare](planned-absence.md) | Standing |
 
 ## Detectors, train IDs and time
@@ -188,6 +189,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [A whole shift in one run](a-whole-shift.md) | Standing |
 | [One machine, with blocks and shared memory as the default](after-blocks.md) | Standing |
 | [Lag on separate machines](lag-on-separate-machines.md) | Standing |
+| [The main job at full size: release 0.7.0](full-size-0.7.0.md) | A record |
 
 ## Checks and the build
 
@@ -215,3 +217,6 @@ One file for each design decision: the problem, the options with their numbers, 
 | [What the redesigns show](what-the-redesigns-show.md) | A record |
 | [Releasing 0.5.0](release-0.5.0.md) | A record |
 | [The check before 0.6.0](check-before-0.6.0.md) | A record |
+| [A manual that one reading is enough for](plain-manual.md) | Standing |
+| [Releasing 0.7.0](release-0.7.0.md) | A record |
+| [The check before 0.7.0](check-before-0.7.0.md) | A record |

@@ -63,7 +63,7 @@ A storage node has 160,000 basic blocks a second there, and stores 17 pieces whe
 | The check walks all transfers at once | 78% | |
 | The walk, and pings only after an eighth of the storing time, up to `takeover_s` | 80% to 85%, in two variants | 73% |
 
-None was kept, since none reaches 80% in both builds. The figure is noisy: print statements alone took the development build from 75% to 86%. Part of it is the end of the first burst of offers, which the model charges when they are sent. With the last try, the final seconds ran at about 80%.
+The walk alone is in the release, where it gives 72%. None reaches 80% in both builds, and rarer pings would notice a silent node later. The figure is noisy: print statements alone took the development build from 75% to 86%. Part of it is the end of the first burst of offers, which the model charges when they are sent. With the last try, the final seconds ran at about 80%.
 
 Not tried: checks that point to their transfers, and so need no look-up.
 

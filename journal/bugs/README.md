@@ -28,6 +28,7 @@
 ## builders
 
 - [Stops, moves, unlocks and Ctrl-C at awkward moments](builders/awkward-moments.md)
+- [Blocks were too long for many slow builders](builders/blocks-too-long-for-slow-builders.md)
 - [A full storage port refused the builders that queued at it](builders/builders-in-line-refused.md)
 - [Builders that die or slow down when there is no slack](builders/builders-that-fail-with-no-slack.md)
 - [A storage node owed itself 8 bytes for ever](builders/bytes-owed-for-ever.md)
@@ -37,6 +38,7 @@
 - [A dealer whose catalog is behind its group](builders/dealer-behind-its-group.md)
 - [A full port was taken for a dead machine](builders/full-port.md)
 - [A late source found no room on its node](builders/late-source-takes-one-node.md)
+- [A lesser block got its verdict in first](builders/lesser-block-came-first.md)
 - [`status` blamed a healthy link](builders/links-blamed-for-absences.md)
 - [A front-end at 2 kHz answers a long pause's backlog all at once](builders/messages-after-a-long-pause.md)
 - [Pieces that waited for their turn read as missing](builders/offers-withdrawn-in-the-queue.md)
@@ -45,6 +47,7 @@
 - [Trains after a pause of about `buffer_s` were overtaken, and lost](builders/overtaken-after-a-pause.md)
 - [A front-end that its packet log had overtaken once never caught up](builders/overtaken-for-ever.md)
 - [Storage links that turned slow wasted half their bytes](builders/queued-pieces-refused.md)
+- [A readout that went on shedding after the overload](builders/readout-that-sheds-for-ever.md)
 - [One reason for modules with different causes](builders/reasons-by-module.md)
 - [A builder that had recovered was called stalled](builders/recovered-builder.md)
 - [Sound storage nodes were relieved in an overload](builders/relief-in-an-overload.md)
@@ -101,6 +104,7 @@
 - [A revised train that was in no visible file](checks/revised-ledger-in-the-simulator.md)
 - [A simulated file kept its .h5 name when it ceased to be HDF5](checks/simulated-file-keeps-its-name.md)
 - [A trial that a sound storage node could not pass](checks/trial-that-nobody-could-pass.md)
+- [Three waits that did not end](checks/waits-that-never-ended.md)
 
 ## clients
 
@@ -119,6 +123,7 @@
 - [A start over HTTP outlasted its deadline](clients/late-start-over-http.md)
 - [Leads about clients and tools](clients/leads-of-the-clients.md)
 - [Live trains that were taken for others](clients/live-trains-mistaken.md)
+- [A long run that chose frames could not be fetched](clients/long-runs-that-choose-frames.md)
 - [`open_run` gave a missing module's photons as 0](clients/missing-counts.md)
 - [An export called its own ledger edited](clients/own-tables-called-edited.md)
 - [A paused worker missed trains after its dealer restarted](clients/paused-stream-worker.md)
@@ -127,6 +132,7 @@
 - [Readers that left out trains after an outage](clients/readers-after-an-outage.md)
 - [Readers gave something other than what was stored](clients/readers-misread.md)
 - [Requests that did not name their run](clients/requests-name-their-run.md)
+- [Salvage dropped a scan's steps](clients/salvage-dropped-the-steps.md)
 - [A scan's steps named earlier trains after its machine's clock stepped back](clients/scan-clock-step.md)
 - [A sealed file changed under its reader](clients/sealed-under-reader.md)
 - [A stream that threads shared stopped for good](clients/shared-stream.md)
@@ -337,6 +343,7 @@
 
 ## storage
 
+- [A storage machine that had gone was called a slow link](storage/a-lost-machine-was-called-a-slow-link.md)
 - [Adopted trains were saved below an aim that they could have met](storage/adopted-below-the-aim.md)
 - [`status` advised to empty folders with the last copies of an open range](storage/advice-to-empty-an-open-range.md)
 - [`status` told the operator to empty folders that held the last copies](storage/advice-to-empty-last-copies.md)
@@ -398,6 +405,7 @@
 - [Overloaded disks stored most trains twice](storage/slow-disks-store-twice.md)
 - [At 2 kHz, repair beside a run was slower than the beam](storage/slow-repair-of-fast-trains.md)
 - [Repair waited for good](storage/stuck-repair.md)
+- [A survey was overtaken by writes](storage/survey-overtaken-by-writes.md)
 - [Too few frames of a freed range passed for all](storage/too-few-leftovers-passed-for-whole.md)
 - [Hung disks, bare mount points and reused run numbers](storage/tools-and-sick-disks.md)
 - [`fetch` and `export` destroyed files of the user's](storage/users-files-in-a-folder.md)
@@ -436,6 +444,8 @@
 - [Runs that began or ended at trains that never came](train-ids/runs-around-a-stopped-detector.md)
 - [Bursts that had shifted against a trusted counter mixed triggers](train-ids/shifted-bursts-with-no-timestamps.md)
 - [A restarted front-end forgot a slip for the trains that it had read already](train-ids/slip-forgotten-at-a-restart.md)
+- [The clocks' drift over a long pause hid a missed trigger](train-ids/slip-in-a-long-pause.md)
+- [Slow and single triggers made trains late, or cost them](train-ids/slow-and-single-triggers.md)
 - [A spurious trigger took the next train](train-ids/spurious-trigger-takes-next-train.md)
 - [A run began late if a front-end restarted while the detector rested](train-ids/start-on-reread-packets.md)
 - [A stop during a hold-up left trains out](train-ids/stop-during-a-hold-up.md)
