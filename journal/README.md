@@ -190,6 +190,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [One machine, with blocks and shared memory as the default](after-blocks.md) | Standing |
 | [Lag on separate machines](lag-on-separate-machines.md) | Standing |
 | [The main job at full size: release 0.7.0](full-size-0.7.0.md) | A record |
+| [The figures of 0.7.0](figures-of-0.7.0.md) | A record |
 
 ## Checks and the build
 
@@ -220,3 +221,4 @@ One file for each design decision: the problem, the options with their numbers, 
 | [A manual that one reading is enough for](plain-manual.md) | Standing |
 | [Releasing 0.7.0](release-0.7.0.md) | A record |
 | [The check before 0.7.0](check-before-0.7.0.md) | A record |
+| [Power cuts on separate machines](power-cuts-0.7.0.md) | A record |

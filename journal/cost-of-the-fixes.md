@@ -31,7 +31,7 @@ And once more with the source of 0.4.0. Both medians again lie inside the range 
 ## From 0.4.0 to 0.6.0
 
 0.4.0 (85c1d8d) and ddd767c6 took turns on a fresh AMD EPYC with 32 cores, three times each, 0.4.0 first. The difference is all of 0.5.0 as well as the fixes.
-The cases are "The hall, to memory" and "Tiny trains, to disk" of [the performance page](../docs/performance.md#the-hall-on-one-machine). In each run with a result, every train was complete and every pixel right.
+The cases are "The hall, to memory" and "Tiny trains, to disk" of [the figures of 0.5.0](figures-of-0.5.0.md#the-hall-on-one-machine). In each run with a result, every train was complete and every pixel right.
 
 | Case | Program | CPU-seconds for each GB | Trigger to saved, p99 (s) | Memory (GB) | Start to first trigger (s) |
 |---|---|---|---|---|---|

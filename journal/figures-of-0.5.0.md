@@ -1,6 +1,6 @@
 # The figures of 0.5.0
 
-This is every run behind [the performance page](../docs/performance.md), which defines the terms. The main job had not been timed since 0.4.0, and much had been redesigned since.
+This is every run behind [the summary below](#the-summary-that-the-manual-had). [The performance page](../docs/performance.md) defines the terms. The main job had not been timed since 0.4.0, and much had been redesigned since.
 **The hall and the JUNGFRAU cost the same CPU as in 0.4.0. With tiny trains at 2 kHz, front-ends needed a fifth more.**
 The last commit that was timed is 4e694bc9, and several fixes followed it. [Separate machines](instrument-on-separate-machines.md) have an entry of their own.
 
@@ -129,3 +129,86 @@ These are from issue 42.
 | `trainline set` takes 10 ms of CPU | Not measured |
 | Nothing confirmed goes missing in power cuts | [Met](instrument-on-separate-machines.md#power-cuts), in 22 simulated cuts |
 | 56 modules hold 25.8 GB/s, or 90% of plain TCP, through faults | **[Missed](instrument-on-separate-machines.md#56-modules)**: the defaults lost trains even at 10.3 GB/s |
+
+## The summary that the manual had
+
+### The hall on one machine
+
+Each case ran three times, the first three in turn with the peer. The first then ran three times more. The defaults are 16 modules, 40 builders, 8 storage and 3 control nodes.
+
+| Case | Options of `bench/record` |
+|---|---|
+| The hall, to memory | `--rows 512 --cols 128 --dark-trains 10 --rate 10 --seconds 4 --data-dir /dev/shm` |
+| The hall, to disk | `--rows 512 --cols 128 --dark-trains 10 --rate 2 --seconds 10` |
+| JUNGFRAU, to disk | `--modules 18 --frames 1 --rows 512 --cols 1024 --rate 80 --seconds 6 --warm-up-trains 240 --builders 8` |
+| Tiny trains, to disk | `--modules 18 --frames 1 --rows 32 --cols 64 --rate 2000 --seconds 5 --warm-up-trains 2000 --builders 4 --storage 4` |
+
+| Case | Input (GB/s) | CPU | The peer's | p99 (s) | The peer's | Memory (GB) | The peer's |
+|---|---|---|---|---|---|---|---|
+| The hall, to memory | 7.38 | 1.72 to 2.03 | 3.64 to 3.74 | 0.77 to 1.16 | 2.5 to 2.8 | 54 to 82 | 32 to 35 |
+| The hall, to disk | 1.48 | 1.62 to 1.70 | 1.84 to 2.06 | 0.63 to 0.66 | 4.9 to 9.2 | 50 to 53 | 23 |
+| JUNGFRAU, to disk | 1.51 | 2.84 to 3.12 | 2.68 to 2.81 | 0.18 to 0.20 | 0.03 | 6.8 | 0.6 |
+| Tiny trains, to disk | 0.15 | 35 to 41 | | 0.24 to 0.26 | | 0.7 to 0.8 | |
+
+Every train of these runs was complete. **One run of the hall to disk gave no figures**, because `run wait` gave up on the control nodes, which shared the busy disk.
+**Side by side, Trainline needs 53%, 82% and 109% of the peer's CPU, where the aim is half.** In the first case, builders take 0.97, storage 0.57, front-ends 0.36 and control 0.06.
+
+This disk is too slow for the full hall. At 7.38 GB/s, **none of Trainline's three runs gave a result**, and the peer saved no whole train.
+At 200 Hz, both saved every JUNGFRAU train, but Trainline fell 10 to 12 s behind, and the peer 9 s.
+
+#### Faults and more parity
+
+The hall to memory also saved every train in three further cases.
+The slowest took 1.09 s with `--fault kill-builder`, and 0.70 s with `--fault kill-storage`. With `--survive 2 --storage 10`, it took 1.29 s, the delay was growing, and the CPU was 2.43.
+
+On 8 cores, tiny trains at 2 kHz were all complete through `--fault kill-control`, with a p99 of 0.53 s. **At the aim of 10 kHz, the benchmark had not ended after 50 s.**
+
+#### Many nodes
+
+Two halls recorded 100 trains of one 32 × 64 frame a module, at 10 Hz, to memory. All were complete, with no extra attempt.
+With 64 modules, 400 builders and 64 storage nodes, and with 128, 16 and 128, p99 was 0.04 s and sealing took at most 0.15 s.
+
+In `bench/scale crowd`, **the first uses 2.0 cores when idle, where the aim is under one. Its ledger takes 52 kB for each train**, summed over the storage nodes.
+
+#### A scale model of 10 GbE
+
+`bench/scale model --data-dir /dev/shm` makes frames 32 times smaller and links 32 times slower, so each transfer takes as long as in the real hall. All 100 trains of each case were complete.
+The slowest took 0.38 s, also with a storage node killed. Killing a builder made that 0.57 s, and the leading control node 0.65.
+
+With `--modules 56 --builders 112 --storage 32 --bright --shrink 128` and no fault, all 100 were complete too. **The p99 was 2.29 s, where the aim is 2.2.** The case with a killed builder ran out of time.
+
+### Reading back and repair
+
+`bench/record` times `verify`, and a `fetch` to memory, after the runs [on one machine](#the-hall-on-one-machine).
+
+| Run | `verify` (GB/s stored) | `fetch` (GB/s compressed) |
+|---|---|---|
+| The hall, from memory | 12 to 14 | 3.1 to 3.4 |
+| JUNGFRAU, from disk | 1.4 to 1.8 | 1.3 to 1.4 |
+| Tiny trains, from disk | 0.43 to 0.53 | 0.09 to 0.14 |
+
+In `bench/archive speed --storage 8 --slower disk`, `export` made 91% of what the disks allow. Those are memory, capped at 10 MB/s each. A real network file system [was slower](measurements.md#export-and-the-archive).
+
+Repair was last timed [in an older release](measurements.md#reading-back-and-repair). Near the hall's capacity, most of it [waits for the run to end](../docs/architecture/storage.md#background-work).
+
+### Reading a fetched run
+
+`bench/reading speed --trains 4 --data-dir /dev/shm` reads an `offset` run of 8 modules from memory, three times. GB count the frames' 16-bit pixels.
+
+| Reader | One core (GB/s) | Eight cores (GB/s) |
+|---|---|---|
+| h5py | 0.23 | |
+| `open_run` | 1.76 to 1.85 | 8.6 to 11.3 |
+| `open_run`, calibrated | 1.45 to 1.56 | 8.5 to 9.0 |
+
+### Streams
+
+`bench/stream --data-dir /dev/shm` deals 40 trains of 200 MB at 10 Hz to four [workers](../docs/guide/stream.md) of 4 threads. Each train was seen once, also when a worker or builder was killed.
+A train arrived 0.17 to 0.19 s after its assembly at the median, and after 0.25 s at most. A worker takes in over 2.6 GB/s of 16-bit pixels, and needs one CPU-second for 1.2 GB.
+
+### Devices
+
+`bench/devices latency --devices 100000 --rates 15000 --seconds 4` has 12 device servers, 100 subscribers and a small detector recording. Each control node is paused and killed in turn. No update was skipped.
+The 99th percentile was 2.8 to 3.1 ms for updates, and 1.6 to 1.8 ms for commands. The slowest of each took 17 ms.
+
+With no fault, the control nodes used 3.8 cores, and the device servers 2.8.

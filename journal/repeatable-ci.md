@@ -40,6 +40,12 @@ CI had grown to 46 minutes, and to 59 on a slower machine. There, three files to
 Most of that is the same headers and templates, a thousand times over. So the sanitizers, the fuzzers and clang-tidy now take about 290 groups in place of 1,000 files. The program and its tests are still built file by file, which finds missing includes.
 CMake's own batches fail, since many files have the same names in their anonymous namespaces. `cmake/group_sources.py` keeps those apart. The price is that `misc-unused-using-decls` sees only files that are linted by name.
 
+## Caches that serve every checkout
+
+CMake's unity files name their sources by absolute paths, so neither ccache nor the cache of clang-tidy recognised a group in another folder. The groups are now written by `cmake/Groups.cmake`, with paths from the root.
+
+With 22 halls at once in place of 17, and half of the plain seeds under AddressSanitizer, that stage still took 1,400 s when nothing was cached. I had guessed that the seeds were its cost. Its tests added up to 20,600 s, and 13,100 of those were scripts' repeats with their second to fifth seed. Only the ordinary build now plays those repeats.
+
 ## Wrong guesses
 
 - A precompiled header made builds quicker while the redesigns were written, but hid two missing includes until GCC saw them.
