@@ -73,7 +73,7 @@ Commit 1d62cf17, before the last fixes, on the disk unless stated. The processor
 ## What stands in the way
 
 - **A JUNGFRAU's CPU of 1.0.** [The floor of this design](cpu-of-a-train.md#the-floor) is about 1.4, counted in passes through memory, so 2.8 is twice the floor. Storage writes 1.42 bytes for each byte of input, since one module's parity is a second copy, and memory as a disk charges for each new page. On the real disk, 18 modules' storage takes 0.6 to 0.7. Control takes 0.8 of a core.
-- **Half the peer's CPU.** For 18 JUNGFRAUs, the front-ends' correction and deflate cost 1.2, which is already 45% of all that the peer needs. Storage and control add 1.0. Reaching the aim needs a cheaper stored form, which plain h5py could not read.
+- **Half the peer's CPU.** For 18 JUNGFRAUs, the front-ends' correction and deflate cost 1.2, which is already 45% of all that the peer needs. Storage and control add 1.0. Reaching the aim probably needs a cheaper stored form, which plain h5py could not read.
 - **Nine modules at 2 kHz.** As `photons`, one module costs 1.7, so 19 GB/s would need 32 cores before the senders get any.
 - **6.5 GB/s on six cores.** At 1.24, six cores carry 4.8 GB/s at most. Front-ends take 0.64 of that for correction and compression, which flesnet does not do.
 - **4 and 12 cores for tiny trains.** Front-ends take 54% to 60% of the CPU, or 12 to 14 µs for each fragment of 4 kB. That part did not shrink from 10 to 40 kHz, so larger blocks will not remove it.

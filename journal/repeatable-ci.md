@@ -44,7 +44,7 @@ CMake's own batches fail, since many files have the same names in their anonymou
 
 CMake's unity files name their sources by absolute paths, so neither ccache nor the cache of clang-tidy recognised a group in another folder. The groups are now written by `cmake/Groups.cmake`, with paths from the root.
 
-With 22 halls at once in place of 17, and half of the plain seeds under AddressSanitizer, that stage still took 1,400 s when nothing was cached. I had guessed that the seeds were its cost. Its tests added up to 20,600 s, and 13,100 of those were scripts' repeats with their second to fifth seed. Only the ordinary build now plays those repeats.
+With 22 halls at once in place of 17, and half of the plain seeds under AddressSanitizer, that stage still took 1,400 s when nothing was cached. I had guessed that the seeds were its cost. Its tests added up to 20,600 s, and 13,100 of those were scripts' repeats with their second to fifth seed. Only the ordinary build now plays those repeats. The halls are 19 at once, since one test named a sound disk as slow at a load of 130.
 
 ## Wrong guesses
 

@@ -187,7 +187,7 @@ note_failures() {
 # are marked `alone` follow, one at a time.
 run_pytest() {
   local pytest=(build/venv/bin/python -m pytest -ra --timeout 1200) together=0 alone=0
-  "${pytest[@]}" -m "not alone" -n "$(($(nproc) * 2 / 3 + 1))" --dist worksteal "$@" || together=$?
+  "${pytest[@]}" -m "not alone" -n "$(($(nproc) * 9 / 16 + 1))" --dist worksteal "$@" || together=$?
   "${pytest[@]}" -m alone "$@" -n 1 || alone=$?
   [[ $together:$alone =~ ^(0:0|0:5|5:0)$ ]] # With 5, pytest says that it selected no test.
 }
