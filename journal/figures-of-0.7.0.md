@@ -43,6 +43,21 @@ The same commit against [the baseline](baseline.md), d2bbf1b, on the machine's d
 
 In the last row's first run, storage took 7.3. That was the first to touch so much of the machine's memory, which is my guess at the cause.
 
+## Reading, beside 0.6.0
+
+Commit ac4fcffc, on a quiet machine, in GB/s. Each figure is the best of three reads.
+
+| `open_run` | Now | 0.6.0 |
+|---|---|---|
+| One core | 1.81, 1.74, 1.60 | 1.75, 1.74, 1.77 |
+| Eight cores | 8.96, 8.09, 8.43 | 9.16, 9.37, 8.52 |
+| Calibrated, one core | 1.55, 1.45, 1.30 | 1.49, 1.50, 1.48 |
+| Calibrated, eight cores | 8.11, 7.47, 8.16 | 7.54, 8.38, 7.40 |
+
+`bench/archive speed --storage 8 --slower disk` gave no result within the 75 s that I allowed it, with either version.
+
+Two JUNGFRAUs with kills ran three more times, with eight cores set aside for the senders. Those reached only 1,613, 1,558 and 1,680 Hz, so cores are not what they lack. All trains were complete, and pixels were not checked. The first run fell 7 s behind, and the others had a p99 of 1.1 and 0.9 s.
+
 ## On a disturbed machine
 
 Commit 1d62cf17, before the last fixes, on the disk unless stated. The processors waited for the host's for 112, 1,202 and 155 s in rounds of 306, 452 and 421 s. No run with a result lost a train.

@@ -2,6 +2,16 @@
 
 What was tried before the release, on one machine with 32 cores and a load of 40 to 140.
 
+## New seeds
+
+The aim was 200,000 after the last change. These ran on e9044f6d, which lacks only the storage nodes' check of transfers in one walk. About 80,000 more ran on the commits before it.
+
+| Mode | Seeds | Failed |
+|---|---|---|
+| `--blocks`, from 10,000,000 | 12,000 | 10011092, which is known issue 2.162 |
+| `--blocks --triggers`, from 10,100,000 | 12,000 | 10100292, 10100962, 10102875, 10104154, 10105517, 10106096 and 10111857. Each keeps a sound module's frames apart, as in 2.111. They were sorted by their message, and not traced |
+| Plain, from 10,200,000 | 4,000 | None |
+
 ## An upgrade from a used hall of 0.6.0
 
 0.6.0 (f0080956) recorded a hall at 2 kHz, with two modules of 32 × 32 pixels, three storage nodes, an archive, a source and a recorded motor that moved.
