@@ -7,3 +7,5 @@ A tuning holds half a second after `tune`, and a run can begin 0.1 s after `run 
 A run that keeps hits or spots now begins with the newest tuning, if that is due within a second. A tuning that was set `--from` a later train still begins in mid-run, and queued runs still follow each other with no gap.
 
 Letting `tune` hold at once between runs was the other choice. Builders would then measure the live view's next trains by a tuning that the catalog says is over.
+
+The same test then failed once more, in its next line. The brightest frame was a crystal's, with saturated pixels, which viewers get as NaN. The test's model had left that rule out, and now has it.

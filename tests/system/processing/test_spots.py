@@ -162,7 +162,8 @@ def test_viewers_are_shown_blanks_too(rig, tmp_path):
 
     def corrected(train, position):
         (raw,) = science.true_frames(hall, run | {"first_train": train, "last_train": train})
-        return reference.correct(raw, constants, False)[0][:, position] / ADU_PER_PHOTON
+        adu, saturated = reference.correct(raw, constants, False)
+        return np.where(saturated, np.nan, adu)[:, position] / ADU_PER_PHOTON
 
     wait_for("the run", lambda: hall.cli("live", "--trains", 1).one()["run"] == run["run"])
     seen = hall.cli("live", "--image", tmp_path / "image.npy").ok().one()
