@@ -8,4 +8,4 @@ A run that keeps hits or spots now begins with the newest tuning, if that is due
 
 Letting `tune` hold at once between runs was the other choice. Builders would then measure the live view's next trains by a tuning that the catalog says is over.
 
-The same test then failed once more, in its next line. The brightest frame was a crystal's, with saturated pixels, which viewers get as NaN. The test's model had left that rule out, and now has it.
+The same test then failed once more, in its next line. The brightest frame was a crystal's, with saturated pixels, which viewers get as NaN. The test's model had left that rule out, and now has it. That had failed 25 runs of 120. In 14 of the next 300, a crystal's frame was rightly kept as `crowded`, so the test now takes a train with no such frame. The scene follows the clock, so failures come in clusters, and a few passes prove little.

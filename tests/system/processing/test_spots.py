@@ -165,8 +165,14 @@ def test_viewers_are_shown_blanks_too(rig, tmp_path):
         adu, saturated = reference.correct(raw, constants, False)
         return np.where(saturated, np.nan, adu)[:, position] / ADU_PER_PHOTON
 
+    def judged_train():
+        """Now and then a crystal's spots lie too close together to be counted."""
+        seen = hall.cli("live", "--image", tmp_path / "image.npy").ok().one()
+        assert set(seen["reasons"]) <= {"blank", "crowded"}
+        return "crowded" not in seen["reasons"] and seen
+
     wait_for("the run", lambda: hall.cli("live", "--trains", 1).one()["run"] == run["run"])
-    seen = hall.cli("live", "--image", tmp_path / "image.npy").ok().one()
+    seen = wait_for("a train with no crowded frame", judged_train)
     assert set(seen["reasons"]) == {"blank"}
     wanted = corrected(seen["train_id"], seen["position"])
     np.testing.assert_allclose(np.load(tmp_path / "image.npy"), wanted, rtol=1e-6)
